@@ -6,6 +6,7 @@
 use crate::net::frames;
 use crate::plan::Plan;
 use crate::profile::Update;
+use crate::sendings::Claim;
 use crate::snapshot::Snapshot;
 use crate::trace::Sample;
 use lockclock_protocol::job::{Death, Ending, Exit};
@@ -45,6 +46,8 @@ pub enum Order {
     Chore(Chore),
     /// Pass this on to `main`, or to each rank.
     Signal(UserSignal),
+    /// For the first node of a launcher that is apart: tell the other machines of this signal.
+    Announce(Claim),
 }
 
 /// From a node to its launcher.
@@ -106,6 +109,8 @@ pub enum Notice {
     ScriptFailedElsewhere(WorkerId, Exit),
     /// This rank has left, and its script has yet to end.
     ScriptRunsOn(WorkerId),
+    /// This signal has been sent to the whole job, and the launcher has yet to pass it on.
+    Signalled(UserSignal),
     /// The job is over.
     Ended(Ending),
     /// The node has passed the job's end on, and given its workers time to exit. Now it exits itself.

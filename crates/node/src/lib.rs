@@ -21,6 +21,7 @@ pub mod program;
 mod room;
 mod scripts;
 pub mod seal;
+pub mod sendings;
 pub mod shortage;
 pub mod snapshot;
 mod source;

@@ -3,6 +3,7 @@
 //! Nothing here is needed for the program's answer, and any of it may be lost.
 
 use crate::profile::Update;
+use crate::sendings::Claim;
 use crate::snapshot::Snapshot;
 use lockclock_protocol::job::{Ending, Exit};
 use lockclock_protocol::node::Status;
@@ -35,6 +36,8 @@ pub enum OutOfBand {
     ScriptsEnded(Option<(WorkerId, Exit)>),
     /// I have heard that.
     ScriptsNoted,
+    /// My launcher has had a signal, at this time by my clock.
+    Signalled(Claim, Time),
 }
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.

@@ -123,6 +123,8 @@ pub struct Workers {
     next_sweep: Time,
     /// Whether any worker may have a signal waiting.
     has_signals: bool,
+    /// Those that have come before any worker has been started here. `None` once one has been.
+    early_signals: Option<Vec<(UserSignal, Duration)>>,
     tally: Tally,
     /// With `--trace` or `--profile`.
     pub recorder: Option<Recorder>,
@@ -176,6 +178,7 @@ impl Workers {
             stopping: None,
             next_sweep: Time(0),
             has_signals: false,
+            early_signals: Some(Vec::new()),
             tally,
             recorder: None,
         })
@@ -210,6 +213,9 @@ impl Workers {
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
     pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
         let (line, plug) = self.switchboard.connect(welcome)?;
+        let is_receiver = self.has_ranks || welcome.worker == WorkerId(0);
+        let signals = self.early_signals.clone().filter(|_| is_receiver).unwrap_or_default();
+        self.has_signals |= !signals.is_empty();
         self.lines.insert(line, welcome.worker);
         self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
         self.workers.insert(
@@ -222,7 +228,7 @@ impl Workers {
                 wrapped: Wrapped::default(),
                 is_given_up: false,
                 is_held: false,
-                signals: Vec::new(),
+                signals,
             },
         );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
@@ -233,6 +239,7 @@ impl Workers {
     /// A worker that now runs, with its process id, or that could not be started and is forgotten.
     pub fn poll_started(&mut self) -> Option<(WorkerId, io::Result<u32>)> {
         let (id, result) = self.started.try_recv().ok()?;
+        self.early_signals = None;
         let watched = result.and_then(|process| {
             let (handle, pid) = (process.handle.as_raw_fd(), process.pid.as_raw_pid() as u32);
             let worker = self.workers.get_mut(&id).expect("a worker stays until its process has ended");
@@ -510,9 +517,10 @@ impl Workers {
 
     /// Has a signal passed on to `main`, or to each rank.
     pub fn forward(&mut self, signal: UserSignal) {
-        for (_, worker) in self.workers.iter_mut().filter(|(id, _)| self.has_ranks || **id == WorkerId(0)) {
-            worker.signals.truncate(MAX_WAITING_SIGNALS - 1);
-            worker.signals.push((signal, since_boot()));
+        let receivers = self.workers.iter_mut().filter(|(id, _)| self.has_ranks || **id == WorkerId(0));
+        for signals in receivers.map(|(_, it)| &mut it.signals).chain(&mut self.early_signals) {
+            signals.truncate(MAX_WAITING_SIGNALS - 1);
+            signals.push((signal, since_boot()));
             self.has_signals = true;
         }
     }

@@ -4,6 +4,7 @@
 //! and then makes each of the node's pages fault once. Here the child borrows the caller's memory until
 //! it calls `execve`, and only the calling thread waits.
 
+use crate::user_signal;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
@@ -47,7 +48,7 @@ pub struct Recipe<'a> {
     pub niceness: i32,
     /// Where its code, heap and stack lie.
     pub layout: Layout,
-    /// Whether it starts with SIGUSR1 and SIGUSR2 blocked.
+    /// Whether it starts with [the signals that the command passes on](crate::user_signal) blocked.
     pub blocks_user_signals: bool,
 }
 
@@ -164,7 +165,7 @@ impl Birth<'_> {
             libc::nice(recipe.niceness);
             // A Rust program ignores this signal, and the worker would inherit that.
             libc::signal(libc::SIGPIPE, libc::SIG_DFL);
-            crate::user_signal::set_blocked(recipe.blocks_user_signals);
+            user_signal::block_only(if recipe.blocks_user_signals { &user_signal::PASSED } else { &[] });
             libc::execve(recipe.path.as_ptr(), self.arguments.as_ptr(), self.environment.as_ptr());
         }
         Err(io::Error::last_os_error())

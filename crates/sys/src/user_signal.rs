@@ -1,4 +1,4 @@
-//! SIGUSR1 and SIGUSR2, which mean something only to the program.
+//! The signals that users and schedulers send to a job, and that are meant for its program.
 //!
 //! All of lockclock's own processes keep them blocked. The command waits for them, and has each forwarded to `main`, or to
 //! every rank. A forwarded signal names its first sender, so that a worker which has had it directly too can drop one.
@@ -9,15 +9,17 @@ use std::ffi::c_int;
 use std::time::Duration;
 
 /// Their numbers.
-pub const BOTH: [c_int; 2] = [libc::SIGUSR1, libc::SIGUSR2];
+pub const PASSED: [c_int; 5] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
+/// Those of them that ask for an end.
+pub const ENDING: [c_int; 3] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM];
 
 /// How long a signal waits before it is forwarded, so that a direct one comes first. Only the forwarded one knows when it was sent.
 pub const DELAY: Duration = Duration::from_millis(50);
 
 /// One that has reached the command.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UserSignal {
-    /// Which of the two.
+    /// One of [`PASSED`].
     pub number: c_int,
     sender: c_int,
     user: u32,
@@ -70,31 +72,51 @@ impl Header {
     }
 }
 
-fn both() -> libc::sigset_t {
-    // SAFETY: all zeroes is the empty set, and both numbers are signals.
+fn set_of(signals: &[c_int]) -> libc::sigset_t {
+    // SAFETY: all zeroes is the empty set.
     unsafe {
         let mut set = std::mem::zeroed();
-        BOTH.into_iter().for_each(|signal| _ = libc::sigaddset(&mut set, signal));
+        signals.iter().for_each(|&signal| _ = libc::sigaddset(&mut set, signal));
         set
     }
 }
 
-/// Blocks or unblocks them in the calling thread, and so in the threads and processes that it goes on to start.
-pub fn set_blocked(is_blocked: bool) {
-    let how = if is_blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
-    // SAFETY: the set is whole, and outlives the call.
-    unsafe { libc::pthread_sigmask(how, &both(), std::ptr::null_mut()) };
+/// Of them and SIGQUIT, blocks only these in the calling thread, and so in the threads and processes that it goes on to start.
+pub fn block_only(signals: &[c_int]) {
+    let mut others = set_of(&PASSED);
+    // SAFETY: the sets are whole, and outlive the calls.
+    unsafe {
+        libc::sigaddset(&mut others, libc::SIGQUIT);
+        signals.iter().for_each(|&signal| _ = libc::sigdelset(&mut others, signal));
+        libc::pthread_sigmask(libc::SIG_BLOCK, &set_of(signals), std::ptr::null_mut());
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &others, std::ptr::null_mut());
+    }
+}
+
+/// Whether this process ignores a signal, as the programs that it starts then do at first.
+pub fn is_ignored(signal: c_int) -> bool {
+    // SAFETY: all zeroes is a valid `sigaction`, and with no new action the call only writes the old one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
 }
 
 impl UserSignal {
-    /// Waits for the next. Every thread of this process must have them blocked.
-    pub fn wait() -> Self {
+    /// Waits for the next of these. Every thread of this process must have them blocked.
+    pub fn wait(signals: &[c_int]) -> Self {
         // SAFETY: all zeroes is a valid one.
         let mut info = unsafe { std::mem::zeroed() };
         // SAFETY: both outlive the call, which fails only if it is interrupted.
-        while unsafe { libc::sigwaitinfo(&both(), &mut info) } < 0 {}
+        while unsafe { libc::sigwaitinfo(&set_of(signals), &mut info) } < 0 {}
         let &mut Header { number, sender, user, .. } = Header::of(&mut info);
         Self { number, sender, user }
+    }
+
+    /// Whether it is one of [`ENDING`].
+    pub fn asks_for_end(self) -> bool {
+        ENDING.contains(&self.number)
     }
 
     /// Sends on one that came to this machine at this time [`since_boot`], unless it must wait. Were it merged with a pending

@@ -84,8 +84,9 @@ fn however_the_launcher_ends_nothing_is_left() {
     for (end, status) in [(Signal::INT, Some(130)), (Signal::TERM, Some(143)), (Signal::KILL, None)] {
         let sandbox = Sandbox::new();
         let mut command = sandbox.lockclock(&format!("run --name {} --ranks 4 -- sh -c", sandbox.job_name()));
-        let job =
-            Running::start(command.arg("trap '' INT TERM; sleep 1000; true").env("TMPDIR", sandbox.path("")));
+        let job = Running::start(
+            command.arg("(trap '' INT TERM; sleep 1000); true").env("TMPDIR", sandbox.path("")),
+        );
         signal(node_pid(&await_workers(&sandbox, 4), 1), Signal::STOP);
         signal(job.pid(), end);
         let finished = job.finish();

@@ -199,3 +199,17 @@ fn the_warning_of_a_time_limit_reaches_the_program_once() {
         }
     }
 }
+
+#[test]
+fn so_does_the_limit_itself() {
+    let Some(site) = Site::new() else { return };
+    crate::ending_signals::add_programs(&site.sandbox);
+    for mode in ["stop", "restart"] {
+        let options = format!("--on-failure {mode} --failure-timeout 60s --workers-per-node 1");
+        let job = site.run(&format!("srun -N4 -n8 --no-kill ./lockclock run {options} -- ./asked"));
+        let output = crate::ending_signals::ask(&site.sandbox, vec![job], 1, &["TERM"], |name| {
+            site.run(&format!("scancel --signal={name} $(squeue -h --steps --format=%i)")).finish().success();
+        });
+        assert_eq!(output, "0 0 1\n");
+    }
+}

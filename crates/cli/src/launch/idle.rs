@@ -2,8 +2,9 @@
 //!
 //! It stays as long as the first does, since with `--wait`, or a site's `WaitTime`, Slurm ends a step soon after any task has exited.
 
+use super::signals::{self, Scope, Stage};
 use super::slurm::is_step_daemon;
-use super::{signals, stdin};
+use super::stdin;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -52,8 +53,10 @@ pub fn stay() -> io::Result<()> {
     if !is_step_daemon(parent) {
         return Ok(());
     }
-    // They reach the first task too, which may need time for a last checkpoint.
-    let _caught = signal_hook::iterator::Signals::new(signals::ending())?;
+    // They reach the first task too, which may need time for a last checkpoint, or for its handler.
+    let _caught = signal_hook::iterator::Signals::new([libc::SIGTERM])?;
+    signals::note_stage(Stage::Running);
+    signals::attend(Scope::Job, drop, drop);
     stdin::drain();
     let Some((first, (_, birth))) = first_task(parent).and_then(|pid| Some(pid).zip(state_of(pid))) else {
         return Ok(());

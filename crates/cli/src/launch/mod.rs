@@ -39,22 +39,19 @@ use lockclock_node::program::find_program;
 use lockclock_protocol::job::{Ending, Mode};
 use report::{Outcome, Report, ReportFile};
 use setting::Setting;
-use signal_hook::iterator::Signals;
+use signals::Scope;
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 use supervisor::Supervisor;
 use tracing::info;
 use turns::Turn;
 
-/// How long an orderly end may take after Ctrl-C. Then the launcher just dies, which ends the job too.
-const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
-
 /// Runs `program` (its path, then its arguments) as a job, and gives the job's exit status.
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
-    signals::block_user_signals();
+    signals::start(options.on_failure == OnFailure::Restart && options.data.is_some());
     logging::start("launcher".into())?;
     let file = ReportFile::prepare(options)?;
     launch(options, program, file.clone()).inspect_err(|error| {
@@ -138,7 +135,7 @@ fn await_predecessor(setting: &Setting) -> anyhow::Result<()> {
 /// Runs a job that does not restart.
 fn supervise(setting: &Setting, report: &Arc<Report>, quiet: bool) -> anyhow::Result<Outcome> {
     let (sender, events) = mpsc::channel();
-    forward_signals(sender.clone())?;
+    forward_signals(setting, sender.clone());
     let queries = sender.clone();
     let socket = socket::listen(&setting.name, move |stream| drop(queries.send(Event::Query(stream))))?;
     let mut nodes = nodes::start(setting, &socket, sender, report.clone())?;
@@ -151,17 +148,13 @@ fn supervise(setting: &Setting, report: &Arc<Report>, quiet: bool) -> anyhow::Re
     Ok(outcome)
 }
 
-fn forward_signals(events: Sender<Event>) -> io::Result<()> {
-    let mut signals = Signals::new(signals::ending())?;
-    let forwarded = events.clone();
+fn forward_signals(setting: &Setting, events: Sender<Event>) {
+    let (forwarded, scope) = (events.clone(), if setting.is_apart() { Scope::Machine } else { Scope::Job });
     // Nobody listens once the job has ended.
-    signals::forward_user_signals(move |signal| drop(forwarded.send(Event::Forward(signal))));
-    thread::spawn(move || {
-        if let Some(signal) = signals.forever().next() {
-            let _ = events.send(Event::Signal(signal));
-            thread::sleep(INTERRUPT_PATIENCE);
-            let _ = signal_hook::low_level::emulate_default_handler(signal);
-        }
-    });
-    Ok(())
+    let interrupt = move |signal| {
+        let _ = events.send(Event::Signal(signal));
+        // If that does not end the launcher it just dies, which ends the job too.
+        thread::sleep(signals::PATIENCE);
+    };
+    signals::attend(scope, move |signal| drop(forwarded.send(Event::Forward(signal))), interrupt);
 }

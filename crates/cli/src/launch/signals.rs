@@ -1,22 +1,89 @@
-//! The signals that end a command, those that it passes on, and those that it must not inherit as they are.
+//! What a command, a warden or a relay does with the signals that are sent to it.
+//!
+//! They are meant for the program, so each is passed on. Three of them, SIGHUP, SIGINT and SIGTERM, also ask for an end.
+//! Where no program is there to answer one, it *interrupts* this process, which kills all that it has started:
+//!
+//! - The program has not begun, or has ended.
+//! - This process serves one machine, and the rest of the job has had no such signal. That machine is shutting down.
+//! - It is a second Ctrl-C, or SIGQUIT.
 
-use lockclock_sys::user_signal::UserSignal;
+use super::event::Interrupted;
+use super::nodes::console::is_full;
+use lockclock_sys::user_signal::{self, DELAY, UserSignal, is_ignored};
+use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+use signal_hook::low_level::emulate_default_handler;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
 
-/// The signals by which users, terminals and schedulers end a job. Each is caught, so that nothing of the job is left.
-///
-/// `nohup` ignores `SIGHUP`, and a shell `SIGQUIT` for what it starts in the background. Those stay ignored.
-pub fn ending() -> Vec<i32> {
-    [SIGINT, SIGTERM].into_iter().chain([SIGHUP, SIGQUIT].into_iter().filter(|&it| !is_ignored(it))).collect()
+/// How long an orderly end may take, and how long one machine waits to hear that a signal is for the whole job.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// The news that the program has begun may come so much later than its first output.
+const NEWS_DELAY: Duration = Duration::from_secs(1);
+/// A scheduler's signals to different machines may be so far apart.
+const SPREAD: Duration = Duration::from_secs(10);
+/// How long a program counts as answering a signal. Another SIGINT within that time is a second Ctrl-C.
+const ANSWERING: Duration = Duration::from_secs(60);
+
+/// How far the program has come.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    NotBegun,
+    Running,
+    /// With this status.
+    Ended(i32),
 }
 
-fn is_ignored(signal: i32) -> bool {
-    // SAFETY: all zeroes is a valid `sigaction`, and with no new action the call only writes the old one.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0
-            && action.sa_sigaction == libc::SIG_IGN
-    }
+/// For whom this process speaks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    Job,
+    /// It must be [told](note_for_job) that a signal which asks for an end is the program's.
+    Machine,
+}
+
+/// What is done with signals while there is a job.
+struct Actions {
+    scope: Scope,
+    pass_on: Box<dyn Fn(UserSignal) + Send + Sync>,
+    interrupt: Box<dyn Fn(i32) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    stage: Stage,
+    actions: Option<Arc<Actions>>,
+    /// The last of each signal that asks for an end, and when it came to this process.
+    received: BTreeMap<i32, (UserSignal, Instant)>,
+    /// When each was last known to be for the whole job.
+    for_job: BTreeMap<i32, Instant>,
+    /// How many may yet interrupt this process, or have.
+    undecided: usize,
+}
+
+/// Signals are sent to the process, before it has a job and after.
+static STATE: LazyLock<Mutex<State>> = LazyLock::new(Mutex::default);
+static CHANGED: Condvar = Condvar::new();
+
+fn state() -> MutexGuard<'static, State> {
+    STATE.lock().expect("a panic aborts")
+}
+
+fn change(work: impl FnOnce(&mut State)) {
+    work(&mut state());
+    CHANGED.notify_all();
+}
+
+/// Whether this comes to hold in time.
+fn comes_true(patience: Duration, holds: impl Fn(&State) -> bool) -> bool {
+    !CHANGED
+        .wait_timeout_while(state(), patience, |state| !holds(state))
+        .expect("a panic aborts")
+        .1
+        .timed_out()
 }
 
 /// If `SIGCHLD` were left ignored, the kernel would reap nodes and workers, and nobody would learn how they ended.
@@ -25,16 +92,141 @@ pub fn await_children() {
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
-/// Keeps SIGUSR1 and SIGUSR2 from killing this process, or any helper that it starts. It must have no other thread yet.
-pub fn block_user_signals() {
-    lockclock_sys::user_signal::set_blocked(true);
-}
-
-/// Has a thread `forward` each of those from now on.
-pub fn forward_user_signals(forward: impl Fn(UserSignal) + Send + 'static) {
-    std::thread::spawn(move || {
+/// Keeps the signals from killing this process, or any helper that it starts, and has a thread take them. The process must have no
+/// other thread yet. If the job `adjourns`, SIGTERM asks for a last checkpoint, and is left alone here.
+pub fn start(adjourns: bool) {
+    let is_taken = |&signal: &i32| signal != SIGTERM || !adjourns;
+    let taken = Vec::from_iter(user_signal::PASSED.into_iter().chain([SIGQUIT]).filter(is_taken));
+    user_signal::block_only(&taken);
+    thread::spawn(move || {
         loop {
-            forward(UserSignal::wait());
+            take(UserSignal::wait(&taken));
         }
     });
+}
+
+/// Says what to do with them from now on. The process dies of its signal when `interrupt` returns.
+pub fn attend(
+    scope: Scope,
+    pass_on: impl Fn(UserSignal) + Send + Sync + 'static,
+    interrupt: impl Fn(i32) + Send + Sync + 'static,
+) {
+    let actions = Actions { scope, pass_on: Box::new(pass_on), interrupt: Box::new(interrupt) };
+    change(|state| state.actions = Some(Arc::new(actions)));
+}
+
+/// For the far end of a head's connections. The head passes signals on, and one that it has not had kills this process.
+pub fn follow_head() {
+    note_stage(Stage::Running);
+    attend(Scope::Machine, drop, drop);
+}
+
+/// Says how far the program has come.
+pub fn note_stage(stage: Stage) {
+    let before = std::mem::replace(&mut state().stage, stage);
+    CHANGED.notify_all();
+    if let Stage::Ended(status) = stage
+        && before != stage
+        && let Some(signal) = cause_of(status)
+    {
+        // Natively a program that a signal has killed does not wait for the reader of its output.
+        thread::spawn(move || {
+            while !comes_true(PATIENCE, |state| state.stage != stage) {
+                if is_full() {
+                    return interrupt(signal);
+                }
+            }
+        });
+    }
+}
+
+/// The same, unless that is known already.
+pub fn note_begun() {
+    change(|state| {
+        if state.stage == Stage::NotBegun {
+            state.stage = Stage::Running;
+        }
+    });
+}
+
+/// Says that the whole job has been sent this signal.
+pub fn note_for_job(signal: i32) {
+    change(|state| _ = state.for_job.insert(signal, Instant::now()));
+}
+
+/// Waits while this machine may be shutting down, and for ever if it is. What its workers make of that must not be committed.
+pub fn await_verdict() {
+    drop(CHANGED.wait_while(state(), |state| state.undecided > 0));
+}
+
+/// The signal that gives this status, if it has asked this process for an end. Whoever sent it needs no explanation.
+pub fn cause_of(status: i32) -> Option<i32> {
+    state().received.keys().copied().find(|&signal| Interrupted(signal).status() == status)
+}
+
+/// Whether the program may be answering a signal that has asked for an end.
+pub fn is_asked_to_end() -> bool {
+    state().received.values().any(|(_, came)| came.elapsed() < ANSWERING)
+}
+
+/// To be called when the job's input has ended. A signal for its producer too must reach the program first, as it does natively.
+pub fn let_overtake() {
+    thread::sleep(DELAY);
+    if is_asked_to_end() {
+        thread::sleep(PATIENCE);
+    }
+}
+
+fn take(signal: UserSignal) {
+    let (number, actions) = (signal.number, state().actions.clone());
+    if number == SIGQUIT {
+        return interrupt(number);
+    } else if !signal.asks_for_end() {
+        return actions.map_or_else(|| interrupt(number), |it| (it.pass_on)(signal));
+    }
+    let earlier = state().received.insert(number, (signal, Instant::now()));
+    match earlier.map(|(earlier, came)| (earlier, came.elapsed())) {
+        // `timeout` signals its child and then their group. Natively the second would find the first still pending.
+        Some((earlier, since)) if earlier == signal && since < DELAY => {}
+        Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
+        _ => {
+            change(|state| state.undecided += 1);
+            thread::spawn(move || {
+                if !reaches_program(signal) {
+                    interrupt(number);
+                }
+                change(|state| state.undecided -= 1);
+            });
+        }
+    }
+}
+
+/// Passes on a signal that asks for an end, and tells whether it is now the program's to answer.
+fn reaches_program(signal: UserSignal) -> bool {
+    let Some(actions) = state().actions.clone() else { return false };
+    if !comes_true(NEWS_DELAY, |state| state.stage != Stage::NotBegun) {
+        return false;
+    } else if state().stage != Stage::Running {
+        // The command is about to end by itself, unless it waits for a reader or for the program's children.
+        change(|state| state.undecided -= 1);
+        let runs_again = comes_true(PATIENCE, |state| state.stage == Stage::Running);
+        change(|state| state.undecided += 1);
+        if !runs_again {
+            return false;
+        }
+    }
+    (actions.pass_on)(signal);
+    let is_for_job =
+        |state: &State| state.for_job.get(&signal.number).is_some_and(|it| it.elapsed() < SPREAD);
+    actions.scope == Scope::Job || comes_true(PATIENCE, is_for_job)
+}
+
+/// `nohup` ignores `SIGHUP`, and a shell `SIGQUIT` for what it starts in the background. Those interrupt nothing.
+fn interrupt(signal: i32) {
+    if [SIGHUP, SIGQUIT].contains(&signal) && is_ignored(signal) {
+        return;
+    }
+    let actions = state().actions.clone();
+    actions.inspect(|it| (it.interrupt)(signal));
+    emulate_default_handler(signal).expect("it is a known signal");
 }

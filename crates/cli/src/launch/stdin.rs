@@ -142,6 +142,14 @@ fn discard(bytes: u64) -> rustix::io::Result<()> {
 
 /// Waits for some input, and gives 0 only at its end. Only one thread may call it.
 pub fn read(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
+    let count = read_piece(buffer, appetite)?;
+    if count == 0 && has_producer() {
+        super::signals::let_overtake();
+    }
+    Ok(count)
+}
+
+fn read_piece(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
     let kind = FileType::from_raw_mode(fstat(io::stdin())?.st_mode);
     let mut place = progress().place;
     if let (Place::Untouched, FileType::RegularFile, Ok(start)) = (place, kind, tell(io::stdin())) {
@@ -167,7 +175,7 @@ pub fn read(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
             progress.place = Place::Taken;
             discard(given)?;
             drop(progress);
-            return read(buffer, appetite);
+            return read_piece(buffer, appetite);
         }
         Place::Untouched | Place::Taken => {
             let (stdin, terminal) = (io::stdin(), own_terminal());

@@ -2,6 +2,7 @@
 
 use crate::terminal::say;
 use anyhow::Context;
+use lockclock_sys::user_signal::{PASSED, is_ignored};
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ pub struct Surroundings {
     directory: OsString,
     environment: Vec<(OsString, OsString)>,
     umask: u32,
+    /// Those of the signals that are passed on which the head ignores, as under `nohup`.
+    ignored: Vec<i32>,
     limits: [Option<u64>; LIMITS.len()],
 }
 
@@ -31,6 +34,7 @@ impl Surroundings {
             directory: env::current_dir().context("the working directory is gone")?.into(),
             environment,
             umask: mask.bits(),
+            ignored: PASSED.into_iter().filter(|&signal| is_ignored(signal)).collect(),
             limits: LIMITS.map(|(resource, _)| getrlimit(resource).current),
         })
     }
@@ -42,6 +46,8 @@ impl Surroundings {
             format!("the working directory must exist on every machine, and {directory} does not")
         })?;
         umask(Mode::from_bits_truncate(self.umask));
+        // SAFETY: that disposition runs no code.
+        self.ignored.iter().for_each(|&signal| _ = unsafe { libc::signal(signal, libc::SIG_IGN) });
         for ((resource, letter), wanted) in LIMITS.into_iter().zip(self.limits) {
             let maximum = getrlimit(resource).maximum;
             let current = wanted.into_iter().chain(maximum).min();

@@ -4,7 +4,7 @@ use super::{Stage, Use, fail};
 use crate::next;
 use crate::runtime::keeps_faults;
 use crate::runtime::mask::{FAULTS, real_sigmask};
-use crate::runtime::signals::{PROGRAMS_STACK, replace_action};
+use crate::runtime::signals::{PROGRAMS_STACK, change_action};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
 
 #[unsafe(no_mangle)]
@@ -20,7 +20,7 @@ unsafe extern "C" fn sigaction(
                 signal, new, old,
             );
         }
-        let Some(before) = replace_action(signal, new.as_ref().copied()) else { return fail(libc::EINVAL) };
+        let Some(before) = change_action(signal, new.as_ref().copied()) else { return fail(libc::EINVAL) };
         if let Some(old) = old.as_mut() {
             *old = before;
         }
@@ -38,7 +38,7 @@ macro_rules! simple_handlers {
                     return next!(fn $name(c_int, sighandler_t) -> sighandler_t)(signal, handler);
                 }
                 let action = libc::sigaction { sa_sigaction: handler, sa_flags: $flags, ..std::mem::zeroed() };
-                replace_action(signal, Some(action)).map_or_else(|| fail(libc::EINVAL) as _, |old| old.sa_sigaction)
+                change_action(signal, Some(action)).map_or_else(|| fail(libc::EINVAL) as _, |old| old.sa_sigaction)
             }
         }
     )*};

@@ -20,7 +20,7 @@ use std::io;
 use std::mem::{transmute, zeroed};
 use std::ptr::null;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -48,6 +48,9 @@ static RUNNER: OnceLock<Runner> = OnceLock::new();
 static AFTER_JUMP: OnceLock<fn()> = OnceLock::new();
 /// A bit for each signal whose handler has begun lately.
 static HANDLED: AtomicU64 = AtomicU64::new(0);
+/// The last signal that has asked for an end and found no handler, or 0.
+static FATAL_REQUEST: AtomicI32 = AtomicI32::new(0);
+static ON_NEW_HANDLER: OnceLock<fn(c_int)> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
@@ -230,7 +233,7 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
     action
 }
 
-fn is_diverted(signal: c_int) -> bool {
+pub(super) fn is_diverted(signal: c_int) -> bool {
     signal == libc::SIGTERM && DIVERSION.get().is_some()
 }
 
@@ -294,7 +297,7 @@ fn relayed(signal: c_int, action: sigaction) -> sigaction {
 
 /// Whether the runtime must see a signal that the program has no handler for, and then has the process die of it.
 fn is_relayed_by_default(signal: c_int) -> bool {
-    has_last_words(signal) || is_diverted(signal) || user_signal::BOTH.contains(&signal)
+    has_last_words(signal) || is_diverted(signal) || user_signal::PASSED.contains(&signal)
 }
 
 fn has_last_words(signal: c_int) -> bool {
@@ -358,6 +361,12 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         // SAFETY: likewise.
         undivert(unsafe { &mut *context.cast() });
     }
+    if is_fatal_request(signal) {
+        if !has_last_words(signal) {
+            return die(signal);
+        }
+        FATAL_REQUEST.store(signal, Relaxed);
+    }
     RELAYED.set(RELAYED.get() + 1);
     if holds_handlers() {
         // The kernel may take up the sleep again, which is now to end.
@@ -390,11 +399,38 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         && is_fatal()
         && action_of(signal).sa_sigaction == SIG_DFL
     {
-        if has_last_words(signal) || !user_signal::BOTH.contains(&signal) {
+        if has_last_words(signal) || !user_signal::PASSED.contains(&signal) {
             say_last_words();
         }
         die(signal);
     }
+}
+
+/// Whether a signal asks for an end, and the program has no other answer than to die.
+fn is_fatal_request(signal: c_int) -> bool {
+    user_signal::ENDING.contains(&signal)
+        && !is_child_of_vfork()
+        && ACTIONS.try_lock().is_some_and(|it| it[signal as usize].sa_sigaction == SIG_DFL)
+}
+
+/// Such a signal, if the process is on its way to die of one.
+pub fn fatal_request() -> Option<c_int> {
+    let signal = FATAL_REQUEST.load(Relaxed);
+    is_fatal_request(signal).then_some(signal)
+}
+
+/// Has `tell` called whenever the program has given a signal another handler.
+pub fn on_new_handler(tell: fn(c_int)) {
+    ON_NEW_HANDLER.get_or_init(|| tell);
+}
+
+/// [`replace_action`], when the program itself has asked for that.
+pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
+    let old = replace_action(signal, new)?;
+    if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
+        ON_NEW_HANDLER.get().inspect(|tell| tell(signal));
+    }
+    Some(old)
 }
 
 /// Whether a signal is a duplicate, or has been replayed to a program that has yet to install its handler.

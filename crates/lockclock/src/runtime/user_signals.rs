@@ -1,17 +1,18 @@
-//! Gives the program each sending of SIGUSR1 or SIGUSR2 once, however many of the job's processes it was sent to.
+//! Gives the program each sending of a signal that the command passes on once, however many of the job's processes it was sent to.
 //!
-//! Slurm, or a `kill` of the process group, signals them all. `main` or a rank then gets the signal directly, and again from
+//! Slurm, a terminal, or a `kill` of the process group, signals them all. `main` or a rank then gets the signal directly, and again from
 //! the command. The two name the same sender, and whichever comes second is dropped. So is what another thread's process gets.
 //!
 //! Why it is safe. `main` and ranks drop a signal only against one that they have admitted from the same sender by the other
 //! route. Signals that all take one route are never dropped.
 
+use super::signals::is_diverted;
 use super::state::{is_child_of_vfork, joined};
 use libc::{c_int, siginfo_t};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::ancestry;
-use lockclock_sys::user_signal::{BOTH, Header, Mark};
+use lockclock_sys::user_signal::{Header, Mark, PASSED};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -21,8 +22,8 @@ const PAIRING_SECONDS: i16 = 10;
 /// So many senders are remembered.
 const SENDERS: usize = 8;
 
-/// For each of the two signals, packed [`Unpaired`]s. A handler can take no lock.
-static UNPAIRED: [[AtomicU64; SENDERS]; BOTH.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
+/// For each of the signals, packed [`Unpaired`]s. A handler can take no lock.
+static UNPAIRED: [[AtomicU64; SENDERS]; PASSED.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
 
 /// One sender's signals that have come by one route alone.
@@ -57,13 +58,15 @@ impl Unpaired {
 /// sent it here, and is admitted wherever it is sent on.
 pub fn admit(info: &mut siginfo_t) -> bool {
     let header = Header::of(info);
-    let Some(index) = BOTH.iter().position(|&it| it == header.number) else { return true };
+    let Some(index) = PASSED.iter().position(|&it| it == header.number) else { return true };
     let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
-    let is_direct = header.code == libc::SI_USER && !header.is(Mark::Admitted);
-    if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {
+    let is_direct = [libc::SI_USER, libc::SI_KERNEL].contains(&header.code) && !header.is(Mark::Admitted);
+    if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() || is_diverted(header.number) {
         return true;
     }
-    header.code = libc::SI_USER;
+    if is_forwarded {
+        header.code = libc::SI_USER;
+    }
     header.set(Mark::Admitted);
     let (sender, own, welcome) = (header.sender, rustix::process::getpid().as_raw_pid(), super::welcome());
     if welcome.job.mode == Mode::Threads && welcome.worker != WorkerId(0) {

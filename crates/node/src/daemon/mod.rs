@@ -13,6 +13,7 @@ use crate::plan::Plan;
 use crate::profile::{Profiler, Update};
 use crate::scripts::Scripts;
 use crate::seal::{Lane, random};
+use crate::sendings::{self, Sendings};
 use crate::shortage::Gauge;
 use crate::source::Source;
 use crate::trace::Recorder;
@@ -73,6 +74,7 @@ pub struct Daemon<'a> {
     launcher: &'a Launcher,
     farewell: Farewell,
     scripts: Scripts,
+    sendings: Sendings,
     /// With `--profile`, until the job ends.
     profiler: Option<Profiler>,
     /// What goes with this node's last word.
@@ -126,6 +128,7 @@ impl<'a> Daemon<'a> {
             launcher,
             farewell: Farewell::default(),
             scripts: Scripts::default(),
+            sendings: Sendings::default(),
             phase: Phase::Running,
             is_programs_end: false,
             spinner: Spinner::default(),
@@ -154,6 +157,7 @@ impl<'a> Daemon<'a> {
                 let findings = self.chore.take().and_then(|it| self.chores.begin(it, &mut self.node, now()));
                 self.report_chore(findings);
             }
+            self.share_signals();
             self.transmit();
             self.sample_if_due();
             if self.is_done() {
@@ -302,7 +306,9 @@ impl<'a> Daemon<'a> {
         let ending = (self.phase != Phase::Running).then_some(ENDING_PACE);
         let sample = self.workers.recorder.as_ref().map(Recorder::sleep);
         let signal = self.workers.send_signals().then_some(lockclock_sys::user_signal::DELAY);
-        let sleep = [protocol, self.network.due(), ending, sample, signal].into_iter().flatten().min();
+        let sending = (!self.sendings.is_idle()).then_some(sendings::REPEAT);
+        let sleep =
+            [protocol, self.network.due(), ending, sample, signal, sending].into_iter().flatten().min();
         if sleep == Some(Duration::ZERO) || self.workers.may_sleep() { sleep } else { Some(Duration::ZERO) }
     }
 
@@ -527,6 +533,7 @@ impl<'a> Daemon<'a> {
                 Order::GiveUp(ending) => self.stop_as(None, ending),
                 Order::Chore(chore) => self.chore = Some(chore),
                 Order::Signal(signal) => self.workers.forward(signal),
+                Order::Announce(claim) => self.sendings.handle_own(self.slot, claim, now()),
                 Order::Bind(_) | Order::Go => {}
             }
         }

@@ -81,7 +81,23 @@ impl Daemon<'_> {
                 self.send_out_of_band(from, &OutOfBand::ScriptsNoted);
             }
             OutOfBand::ScriptsNoted => self.scripts.handle_answer(from),
+            OutOfBand::Signalled(claim, name) => self.sendings.handle_others(from, claim, name, now()),
         }
+    }
+
+    /// Tells the other machines of the launcher's signals, and the launcher of those that are for the whole job.
+    pub(super) fn share_signals(&mut self) {
+        if self.sendings.is_idle() {
+            return;
+        }
+        let is_first = |slot: &Slot| slot.0.is_multiple_of(self.plan.job.nodes_per_host);
+        let machines = Vec::from_iter(self.node.status().nodes.iter().map(|it| it.slot).filter(is_first));
+        for claim in self.sendings.poll_claims(now()) {
+            let me = self.slot;
+            machines.iter().filter(|&&it| it != me).for_each(|&other| self.send_out_of_band(other, &claim));
+        }
+        let due = self.sendings.poll_due(self.slot, machines.len(), now());
+        due.into_iter().for_each(|signal| self.launcher.tell(Notice::Signalled(signal)));
     }
 
     pub(super) fn send_out_of_band(&mut self, to: Slot, out_of_band: &OutOfBand) {

@@ -59,7 +59,7 @@ impl Disposition {
                 let action =
                     sigaction { sa_sigaction, sa_flags, sa_mask: Signals(blocked).into(), sa_restorer: None };
                 // SAFETY: another thread of the same program had it in force.
-                unsafe { libc::sigaction(self.signal, &action, std::ptr::null_mut()) };
+                runtime::privately(|| unsafe { libc::sigaction(self.signal, &action, std::ptr::null_mut()) });
             }
             *current = self;
         });

@@ -7,7 +7,7 @@
 //! So either the offer finds it unblocked, or it finds the signal.
 
 use super::forwarded::Forwarded;
-use crate::base::context::{Flag, MAIN, in_program, is_alone, me};
+use crate::base::context::{Flag, MAIN, in_program, is_alone, is_child, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
@@ -78,6 +78,27 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
         synchronisation::publish_in_passing();
     }
     deliver(thread, sent);
+}
+
+/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
+pub fn tell_main_of_handler(signal: c_int) {
+    // The kernel sends these to the thread that has caused them, and libraries change their handlers around every call.
+    const OWN: [c_int; 11] = {
+        use libc::*;
+        [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGPIPE, SIGXFSZ, SIGCHLD, SIGPROF]
+    };
+    if !in_program() || is_child() || me() == MAIN || OWN.contains(&signal) {
+        return;
+    }
+    if runtime::action_of(signal).sa_sigaction > libc::SIG_IGN && commons::may_publish() {
+        synchronisation::publish_in_passing();
+    }
+    let adopt = |disposition: Disposition| {
+        disposition.adopt();
+        runtime::handlers::expect_news();
+    };
+    // If `main` is gone, so is the job.
+    remote::try_ask(MAIN, adopt, Disposition::of(signal));
 }
 
 fn deliver(thread: WorkerId, sent: Sent) {
@@ -256,10 +277,10 @@ pub fn report_pending(call: SystemCall) -> Emulated {
     Some(Ok(0))
 }
 
-/// Does a thread's `sigwait`. One that has taken a duplicate of SIGUSR1 or SIGUSR2 is made again.
+/// Does a thread's `sigwait`. One that has taken a [duplicate](runtime::user_signals) is made again.
 pub fn wait_in_main(call: SystemCall) -> Emulated {
     let [wanted] = call.words(0)?;
-    if !user_signal::BOTH.iter().any(|&it| Signals(wanted).has(it)) {
+    if !user_signal::PASSED.iter().any(|&it| Signals(wanted).has(it)) {
         return wait_by_rpc(call);
     }
     loop {

@@ -1,4 +1,4 @@
-//! A rank's `sigwait` and its kin, which go on waiting if they take a [duplicate](user_signals) of SIGUSR1 or SIGUSR2.
+//! A rank's `sigwait` and its kin, which go on waiting if they take a [duplicate](user_signals) of a signal.
 
 use crate::base::context::in_program;
 use crate::base::errors::last_error;

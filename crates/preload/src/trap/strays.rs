@@ -44,6 +44,8 @@ const BETWEEN_KEEN_LOOKS: Duration = Duration::from_millis(1);
 const KEEN_LOOKS: u32 = 500;
 /// At how many looks in a row `main` must be found in a wait, or in the same call, to count as waiting.
 const LOOKS_AWAY: u32 = 3;
+/// For how many a program that is to die of a signal may wait for the reader of its output. Natively it would not wait at all.
+const LOOKS_UNREAD: u32 = 30;
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -106,7 +108,7 @@ pub fn note_orphans() {
 
 /// Passes on what those have sent. Anyone else who has signalled this process has done so to `main`'s too, as a terminal does.
 ///
-/// So may a child that has signalled its whole group, which nothing here tells apart. That ends the job, unless the signal was
+/// So may a child that has signalled its whole group, which nothing here tells apart. It is likely to have if the signal was
 /// [ignored at first](FIRST_IGNORED). Those are therefore left alone.
 fn pass_on_orphans_signals() {
     use libc::*;
@@ -328,12 +330,24 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
     }
 }
 
+fn is_output_full() -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    let is_full =
+        |stream| poll(&mut [PollFd::new(&stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0);
+    [rustix::stdio::stdout(), rustix::stdio::stderr()].into_iter().any(is_full)
+}
+
 /// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
 pub fn watch() -> ! {
     let mut ages = [0_u32; u64::BITS as usize];
-    let (mut looks_away, mut last_call) = (0_u32, 0);
+    let (mut looks_away, mut last_call, mut looks_unread) = (0_u32, 0, 0);
     loop {
         Deadline::after(BETWEEN_LOOKS).sleep();
+        looks_unread =
+            if runtime::fatal_request().is_some() && is_output_full() { looks_unread + 1 } else { 0 };
+        runtime::fatal_request()
+            .filter(|_| looks_unread > LOOKS_UNREAD)
+            .inspect(|&signal| runtime::die(signal));
         let call = PRESENT_CALL.load(Relaxed);
         let is_waiting = call == A_WAIT || call != 0 && call == last_call;
         last_call = call;

@@ -2,6 +2,7 @@
 
 use super::output::Stream;
 use crate::launch::event::Event;
+use crate::launch::signals;
 use crate::terminal::say;
 use lockclock_node::claim;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -38,6 +39,16 @@ pub fn write_output(bytes: &[u8]) -> bool {
     result.is_ok()
 }
 
+/// Whether output that cannot be written is to be dropped. The signal that has ended its reader, or its terminal, has reached the
+/// program too, which may be saving its work.
+pub fn outlives_reader() -> bool {
+    signals::is_asked_to_end() && !is_file()
+}
+
+fn is_file() -> bool {
+    fstat(io::stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+}
+
 /// Why not all of some output has been written.
 pub enum Cut {
     /// Its reader has gone, or its disk is full.
@@ -56,7 +67,6 @@ pub fn write_output_in_steps(
     /// A pipe that has any room takes so many at once.
     const STEP_BYTES: usize = libc::PIPE_BUF;
     const PATIENCE_SECONDS: i64 = 2;
-    let is_file = fstat(io::stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     // Any other error in waiting shows again in the write.
     let has_room = |tv_sec| {
         let patience = Timespec { tv_sec, tv_nsec: 0 };
@@ -65,7 +75,7 @@ pub fn write_output_in_steps(
             Ok(0) | Err(rustix::io::Errno::INTR)
         )
     };
-    let step_bytes = if is_file { usize::MAX } else { STEP_BYTES };
+    let step_bytes = if is_file() { usize::MAX } else { STEP_BYTES };
     let write_step = |count, step: &[u8]| {
         if !has_room(0) {
             note(count);
@@ -115,7 +125,9 @@ impl Console {
     pub fn write(&self, stream: Stream, bytes: &[u8]) {
         let mut written = self.written.lock().expect("a panic aborts");
         match stream {
-            Stream::Out if !write_output(bytes) => drop(self.events.send(Event::Signal(SIGPIPE))),
+            Stream::Out if !write_output(bytes) && !outlives_reader() => {
+                drop(self.events.send(Event::Signal(SIGPIPE)))
+            }
             Stream::Out => {}
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }

@@ -179,6 +179,13 @@ pub fn hold() -> anyhow::Result<u8> {
 fn own_command(subcommand: &str) -> Command {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("lockclock").arg(subcommand);
+    // It outlives the job, so it has nobody to leave signals to.
+    let take_signals = || {
+        lockclock_sys::user_signal::block_only(&[]);
+        Ok(())
+    };
+    // SAFETY: between fork and exec it only makes system calls.
+    unsafe { command.pre_exec(take_signals) };
     command
 }
 

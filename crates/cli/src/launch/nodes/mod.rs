@@ -17,6 +17,7 @@ use super::event::{Event, News};
 use super::report::{Progress, Report};
 use super::setting::Setting;
 use super::shape::{Shape, is_one_place};
+use super::signals::{self, Stage};
 use crate::status::socket;
 use console::Console;
 use local::Local;
@@ -145,6 +146,11 @@ impl Sink for Here {
     fn hear(&self, slot: Slot, news: News) {
         if let News::Notice(notice) = &news {
             self.report.trace().hear(slot, notice);
+            match notice {
+                Notice::Changed { .. } | Notice::Started { .. } => signals::note_begun(),
+                Notice::Ended(ending) => signals::note_stage(Stage::Ended(ending.status)),
+                _ => {}
+            }
         }
         match news {
             News::Notice(Notice::Sample(_)) => {}

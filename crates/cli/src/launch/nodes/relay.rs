@@ -10,6 +10,7 @@ use super::output::{Stream, Style};
 use super::sink::Sink;
 use super::tether::Tether;
 use crate::launch::event::News;
+use crate::launch::signals;
 use crate::launch::surroundings::Surroundings;
 use crate::status::socket;
 use anyhow::bail;
@@ -139,7 +140,8 @@ impl Sink for Head {
 
 /// Serves the head until it hangs up.
 pub fn serve() -> anyhow::Result<u8> {
-    crate::launch::signals::block_user_signals();
+    signals::start(false);
+    signals::follow_head();
     io::stdout().write_all(GREETING.as_bytes())?;
     let mut messages = control::messages(io::stdin());
     let Some(Down::Start(start)) = messages.next() else {
@@ -181,7 +183,12 @@ pub fn serve() -> anyhow::Result<u8> {
     while let Some(message) = messages.next() {
         tether.note_heard();
         match message {
-            Down::Order(slot, order) => nodes.order(slot, &order),
+            Down::Order(slot, order) => {
+                if let Order::Signal(signal) = order {
+                    signals::note_for_job(signal.number);
+                }
+                nodes.order(slot, &order)
+            }
             Down::SpareChildren => {
                 nodes.spare_children();
                 // A child may read on, so the head does not hang up until the relay has closed.

@@ -7,7 +7,9 @@ use super::streams::{Down, Streams, Up, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{Cut, is_full, sync_output, write_output, write_output_in_steps};
+use crate::launch::nodes::console::{
+    Cut, is_full, outlives_reader, sync_output, write_output, write_output_in_steps,
+};
 use crate::launch::nodes::leftovers::{self, Farewell};
 use crate::launch::nodes::local::{end_all_that_can_die, raise_descriptor_limit};
 use crate::launch::nodes::relay::GREETING;
@@ -15,10 +17,10 @@ use crate::launch::nodes::tether::BEAT_GAP;
 use crate::launch::nodes::{self, ssh};
 use crate::launch::report::{Outcome, Report};
 use crate::launch::setting::Setting;
+use crate::launch::signals::{self, Scope};
 use crate::launch::stdin::{self, Appetite};
 use crate::launch::stopwatch::Stopwatch;
 use crate::launch::surroundings::Surroundings;
-use crate::launch::{INTERRUPT_PATIENCE, signals};
 use crate::status::picture::Picture;
 use crate::status::socket;
 use crate::terminal::say;
@@ -113,7 +115,9 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     adopt_orphans();
     raise_descriptor_limit();
     let (strangers, (sender, events)) = (children(), mpsc::channel());
-    forward_signals(sender.clone(), setting.data.is_some())?;
+    if setting.data.is_some() {
+        forward_sigterm(sender.clone())?;
+    }
     let mut sequels = Vec::new();
     let outcome = Head::start(setting, report, &sender).and_then(|mut head| {
         let outcome = head.follow(&events);
@@ -127,26 +131,21 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     outcome
 }
 
-/// The loop takes no signal while it waits for the reader of the output. The command then dies of any but the one by which
-/// the job `adjourns`, and the wardens end with their connections.
-fn forward_signals(events: Sender<Event>, adjourns: bool) -> io::Result<()> {
-    let mut signals = Signals::new(signals::ending())?;
-    thread::spawn(move || {
-        for signal in signals.forever() {
-            // The loop may have ended, and its last words be waiting for the reader.
-            let _ = events.send(Event::Signal(signal));
-            if signal == SIGTERM && adjourns {
-                continue;
-            }
-            loop {
-                thread::sleep(INTERRUPT_PATIENCE);
-                if is_full() {
-                    let _ = signal_hook::low_level::emulate_default_handler(signal);
-                }
-            }
-        }
-    });
+/// Has the loop hear of the SIGTERM by which a job with `--data` adjourns.
+fn forward_sigterm(events: Sender<Event>) -> io::Result<()> {
+    let mut signals = Signals::new([SIGTERM])?;
+    // The loop may have ended, and its last words be waiting for the reader.
+    thread::spawn(move || signals.forever().for_each(|signal| drop(events.send(Event::Signal(signal)))));
     Ok(())
+}
+
+/// The loop takes no signal while it waits for the reader of the output. The command then dies, and the wardens end with their connections.
+fn interrupt(events: &Sender<Event>, signal: i32) {
+    let _ = events.send(Event::Signal(signal));
+    thread::sleep(signals::PATIENCE);
+    while !is_full() {
+        thread::sleep(signals::PATIENCE);
+    }
 }
 
 fn tell_all(wardens: &[Sender<Down>], down: &Down) {
@@ -173,7 +172,8 @@ impl<'a> Head<'a> {
         let wardens = machines.iter().map(|&machine| start(setting, &surroundings, machine, events.clone()));
         let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
         let (readers, signalled) = (wardens.clone(), wardens.clone());
-        signals::forward_user_signals(move |signal| tell_all(&signalled, &Down::Signal(signal)));
+        let (pass_on, events) = (move |signal| tell_all(&signalled, &Down::Signal(signal)), events.clone());
+        signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, signal));
         // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         input::read(
@@ -278,7 +278,7 @@ impl<'a> Head<'a> {
                         tell_all(&self.wardens, &Down::OutputStalled(self.shown.max(offset) + count as u64));
                         return Ok(None);
                     }
-                    Err(Cut::Broken) if self.is_adjourning => {
+                    Err(Cut::Broken) if self.is_adjourning || outlives_reader() => {
                         tell_all(&self.wardens, &Down::OutputCut);
                         return Ok(None);
                     }
@@ -290,7 +290,9 @@ impl<'a> Head<'a> {
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }
             }
-            Event::Up(_, Up::Unheld(bytes)) => return Ok((!write_output(&bytes)).then_some(SIGPIPE)),
+            Event::Up(_, Up::Unheld(bytes)) => {
+                return Ok((!write_output(&bytes) && !outlives_reader()).then_some(SIGPIPE));
+            }
             // An initiator that has been replaced must not undo its successor's.
             Event::Up(_, Up::Rewrite(number, _)) if number < self.last_rewriter => {}
             Event::Up(_, Up::Rewrite(number, rewrite)) => {
@@ -303,7 +305,7 @@ impl<'a> Head<'a> {
                 }
             }
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
-            Event::Up(_, Up::Beat) => {}
+            Event::Up(_, Up::Beat | Up::Stage(_)) => {}
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
             Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
             Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),
@@ -406,6 +408,10 @@ fn start(
                 farewell = Some(last);
                 break;
             }
+            // The loop may be waiting for the reader of the output.
+            if let Up::Stage(stage) = up {
+                signals::note_stage(stage);
+            }
             events.send(Event::Up(machine, up))?;
         }
         events.send(farewell.map_or(Event::Gone(machine), |Farewell { processes, has_output }| {
@@ -441,10 +447,11 @@ fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
 
 /// Is a warden for the head at the other end of standard input and output.
 pub fn serve() -> anyhow::Result<u8> {
-    signals::block_user_signals();
     io::stdout().write_all(GREETING.as_bytes())?;
     let Start { setting, surroundings } =
         receive(io::stdin()).context("a warden is started by `lockclock run`")?;
+    signals::start(setting.data.is_some());
+    signals::follow_head();
     let environment = surroundings.enter()?;
     crate::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
     let report = Box::new(|progress| tell(&Up::Progress(progress)));

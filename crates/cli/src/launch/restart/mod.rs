@@ -10,7 +10,7 @@
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
-//! | `user_signals` | SIGUSR1 and SIGUSR2, until a checkpoint has what the program made of them |
+//! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
 //! | `relay`, `pipeline`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
@@ -49,24 +49,22 @@ use super::event::Interrupted;
 use super::nodes::leftovers::Leftovers;
 use super::report::{Outcome, Report};
 use super::setting::Setting;
-use super::signals;
+use super::signals::{self, Scope};
 use crate::terminal::say;
 use lockclock_protocol::job::Ending;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use network::{Message, Network};
-use signal_hook::consts::SIGTERM;
-use signal_hook::iterator::Signals;
 use std::sync::{Arc, mpsc};
 
 /// Runs a job that restarts.
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
     setting.ends = Ends::own(setting.data.is_some());
+    let has_data = setting.data.is_some();
     let outcome = match setting.cluster.role {
         Role::Emulating | Role::Head => head::run(&setting, report)?,
         Role::Member(_) | Role::Task(_) => {
-            die_if_interrupted(report.clone(), &setting)?;
-            signals::forward_user_signals(user_signals::add);
+            attend_to_signals(report.clone());
             let report = report.clone();
             let hear = Box::new(move |progress| report.hear(progress));
             let (outcome, leftovers) = warden::run(setting, streams::Streams::Own, hear)?;
@@ -74,7 +72,9 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
             outcome
         }
     };
-    outcome.ending.reason.iter().for_each(say);
+    // With `--data`, it says how to go on.
+    let is_obvious = !has_data && signals::cause_of(outcome.ending.status).is_some();
+    outcome.ending.reason.iter().filter(|_| !is_obvious).for_each(say);
     Ok(outcome)
 }
 
@@ -90,18 +90,13 @@ pub fn overhear(mut setting: Setting, machine: u16) -> anyhow::Result<std::io::R
     Ok(listening.map(|()| beats))
 }
 
-/// A warden with no head dies of a signal, as its machine might. With `--data`, SIGTERM ends the job in good order instead.
-fn die_if_interrupted(report: Arc<Report>, setting: &Setting) -> std::io::Result<()> {
-    let fatal = signals::ending().into_iter().filter(|&signal| signal != SIGTERM || setting.data.is_none());
-    let (mut signals, strangers) = (Signals::new(fatal)?, children());
+/// A warden with no head dies of a signal that interrupts it, as its machine might.
+fn attend_to_signals(report: Arc<Report>) {
+    let strangers = children();
     adopt_orphans();
-    std::thread::spawn(move || {
-        if let Some(signal) = signals.forever().next() {
-            let ending = Ending { status: Interrupted(signal).status(), reason: None };
-            report.deliver(Outcome { ending, picture: None, has_left: true }).unwrap_or_else(say);
-            end_descendants(&strangers);
-            let _ = signal_hook::low_level::emulate_default_handler(signal);
-        }
+    signals::attend(Scope::Machine, user_signals::announce, move |signal| {
+        let ending = Ending { status: Interrupted(signal).status(), reason: None };
+        report.deliver(Outcome { ending, picture: None, has_left: true }).unwrap_or_else(say);
+        end_descendants(&strangers);
     });
-    Ok(())
 }

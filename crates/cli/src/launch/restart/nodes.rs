@@ -3,11 +3,11 @@
 //! The usual supervisor answers `status` for them, and finds deadlocks. It is not told of failures: at the first sign
 //! of one, the incarnation is over.
 
-use super::input;
 use super::run::{Phase, Run};
 use super::state::{State, Term, Warden};
 use super::streams::{Streams, Up, tell};
 use super::workers::Door;
+use super::{input, user_signals};
 use crate::launch::event::{Event, News};
 use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::leftovers::Leftovers;
@@ -17,6 +17,7 @@ use crate::launch::nodes::sink::Sink;
 use crate::launch::nodes::{self, Nodes};
 use crate::launch::report::{Outcome, Progress};
 use crate::launch::setting::Setting;
+use crate::launch::signals::{self, Stage};
 use crate::launch::startup;
 use crate::launch::supervisor::{Finding, Supervisor};
 use crate::launch::trace::Group;
@@ -26,8 +27,9 @@ use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Ending, Exit, Mode};
 use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Rewrite, Which};
+use lockclock_sys::user_signal::PASSED;
 use lockclock_sys::warden;
-use signal_hook::consts::{SIGKILL, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -86,6 +88,7 @@ impl Running {
         let _ = term.with(|state| state.run.nodes.spool = local.spool());
         let plan = startup::start(&setting, &mut local, &events, true)?;
         let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
+        user_signals::announce_by(sender.clone());
         let local = Arc::new(Mutex::new(Some(local)));
         let (own, borrowed, watched) = (setting.clone(), Borrowed(local.clone()), term.clone());
         let supervisor = Some(thread::spawn(move || {
@@ -129,6 +132,7 @@ impl Running {
 
     /// Has nodes do a chore, and gives what each has found and where its image is, unless the job ends.
     pub fn send(&self, nodes: Which, chore: Chore) -> Result<Option<Vec<(Findings, PathBuf)>>, Over> {
+        signals::await_verdict();
         let count = if nodes == Which::All { self.slots().count() } else { 1 };
         let order = Order::Chore(chore);
         self.slots()
@@ -154,7 +158,9 @@ impl Running {
 
     /// Returns once the job has ended here, and the same is true.
     pub fn await_end(&self) -> Result<(), Over> {
-        self.term.wait(|state| state.run.nodes.is_gone.then_some(()))
+        self.term.wait(|state| state.run.nodes.is_gone.then_some(()))?;
+        signals::await_verdict();
+        Ok(())
     }
 
     /// Kills the nodes and their workers, and gives the last picture of them.
@@ -253,6 +259,13 @@ impl Tap {
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
     }
 
+    fn note_stage(&self, stage: Stage) {
+        match self.term.warden.streams {
+            Streams::Heads => tell(&Up::Stage(stage)),
+            Streams::Own => signals::note_stage(stage),
+        }
+    }
+
     /// An incarnation numbers its slots afresh, and a trace keeps the numbers that they have in the whole job.
     fn group(&self, Slot(slot): Slot) -> Group {
         let per_host = self.setting.job.nodes_per_host;
@@ -279,13 +292,15 @@ impl Tap {
                 Some(format!("{} on {host} {exit}", setting.worker(*worker)))
             }
             // It was sent to every process, and this one had yet to get the program's handlers back.
-            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGUSR1 | SIGUSR2), .. })
-                if state
-                    .run
-                    .workers
-                    .all
-                    .get(worker)
-                    .is_some_and(|it| matches!(it.phase, Phase::Unborn(_))) =>
+            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(signal), .. })
+                if PASSED.contains(signal)
+                    && (*signal != SIGTERM || self.setting.data.is_none())
+                    && state
+                        .run
+                        .workers
+                        .all
+                        .get(worker)
+                        .is_some_and(|it| matches!(it.phase, Phase::Unborn(_))) =>
             {
                 Some(format!("{} on {host} {exit} while it was brought back", setting.worker(*worker)))
             }
@@ -302,6 +317,9 @@ impl Sink for Tap {
             News::Notice(Notice::Sample(sample)) => {
                 return report(Progress::Sample(self.group(slot), sample));
             }
+            News::Notice(Notice::Signalled(signal)) => return user_signals::add(signal),
+            News::Notice(Notice::Changed { .. }) => self.note_stage(Stage::Running),
+            News::Notice(Notice::Ended(Ending { status, .. })) => self.note_stage(Stage::Ended(status)),
             _ => {}
         }
         let failure = self.term.with(|state| {

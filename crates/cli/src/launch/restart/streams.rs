@@ -3,6 +3,7 @@
 
 use crate::launch::nodes::leftovers::Farewell;
 use crate::launch::report::Progress;
+use crate::launch::signals::Stage;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{Rest, Rewrite};
@@ -56,6 +57,8 @@ pub enum Up {
     /// Changes to the output's file, from this incarnation.
     Rewrite(u32, Rewrite),
     Progress(Progress),
+    /// The program has come so far on this machine.
+    Stage(Stage),
     /// The program has read so many bytes of its input.
     InputUsed(u64),
     /// The program has ended, and has left children on this machine. [`Up::Left`] is to be waited for.

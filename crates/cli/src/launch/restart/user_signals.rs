@@ -1,16 +1,19 @@
-//! Passes SIGUSR1 and SIGUSR2 on to `main`, or to each rank here.
+//! Passes signals on to `main`, or to each rank here.
 //!
 //! Going back undoes what the program has made of a signal, and nobody sends it again. So every warden keeps each one until a
 //! later checkpoint is whole, and replays it in any incarnation that begins from an earlier one.
 
 use super::run::{Phase, WorkerState};
 use super::state::Term;
+use crate::launch::event::Event;
+use crate::launch::signals;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{CheckpointId, Over};
 use lockclock_sys::user_signal::{DELAY, Mark, UserSignal};
 use lockclock_sys::warden::since_boot;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::mpsc::Sender;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -19,6 +22,8 @@ const MAX_KEPT: usize = 64;
 
 /// Signals are sent to the process, perhaps before it has a warden.
 static KEPT: Mutex<VecDeque<Kept>> = Mutex::new(VecDeque::new());
+
+static SUPERVISOR: Mutex<Option<Sender<Event>>> = Mutex::new(None);
 
 struct Kept {
     signal: UserSignal,
@@ -33,8 +38,23 @@ fn kept() -> MutexGuard<'static, VecDeque<Kept>> {
     KEPT.lock().expect("a panic aborts")
 }
 
-/// Takes a signal that has reached the command.
+/// Takes a signal that has reached a warden with no head. One that asks for an end is the program's only if other machines have had it too.
+pub fn announce(signal: UserSignal) {
+    if !signal.asks_for_end() {
+        add(signal);
+    }
+    // Between incarnations there is nobody to tell.
+    SUPERVISOR.lock().expect("a panic aborts").iter().for_each(|it| drop(it.send(Event::Forward(signal))));
+}
+
+/// Has this supervisor tell the other machines of those from now on.
+pub fn announce_by(supervisor: Sender<Event>) {
+    *SUPERVISOR.lock().expect("a panic aborts") = Some(supervisor);
+}
+
+/// Takes a signal that is the program's.
 pub fn add(signal: UserSignal) {
+    signals::note_for_job(signal.number);
     let mut kept = kept();
     if kept.len() == MAX_KEPT {
         kept.pop_front();
@@ -52,7 +72,11 @@ pub fn add(signal: UserSignal) {
 pub fn pass_on(term: &Term) -> Result<(), Over> {
     forget_saved(term)?;
     for it in kept().iter_mut() {
-        (it.mark, it.follows, it.reached) = (Mark::Replayed, None, BTreeSet::new());
+        // A program that has not yet been asked for an end must not be spared that for want of a handler.
+        if it.follows.is_some() || !it.signal.asks_for_end() {
+            it.mark = Mark::Replayed;
+        }
+        (it.follows, it.reached) = (None, BTreeSet::new());
     }
     loop {
         std::thread::sleep(DELAY);

@@ -11,6 +11,7 @@ use super::event::{Event, Interrupted, News};
 use super::nodes::{Nodes, ssh};
 use super::report::Outcome;
 use super::setting::Setting;
+use super::signals;
 use super::stopwatch::Stopwatch;
 use crate::status::picture::{Failure, Picture, Restarts};
 use crate::status::socket;
@@ -18,9 +19,11 @@ use crate::terminal::say;
 pub use diagnosis::listens;
 use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
+use lockclock_node::sendings::Claim;
 use lockclock_protocol::job::{Death, Ending, Exit, Mode, OnFailure};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
+use lockclock_sys::user_signal::UserSignal;
 use signal_hook::consts::SIGKILL;
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -158,7 +161,7 @@ impl<'a> Supervisor<'a> {
             let has_ended = |event: &Event| matches!(event, Event::News(_, News::Notice(Notice::Ended(_))));
             let mut before_the_end = batch.iter().take_while(|event| !has_ended(event));
             if self.ending.is_none() && before_the_end.any(is_gone) {
-                // Ctrl-C kills nodes too, and their deaths may be heard of before the signal is.
+                // A second Ctrl-C kills relays too, and their deaths may be heard of before the signal is.
                 std::thread::sleep(TICK);
                 batch.extend(events.try_iter());
                 batch.sort_by_key(|event| !matches!(event, Event::Signal(_)));
@@ -193,11 +196,12 @@ impl<'a> Supervisor<'a> {
         }
         let ending = self.spoilt.filter(|_| ending.status == 0).map_or(ending, Ending::failed);
         if self.restarts.is_none()
+            && signals::cause_of(ending.status).is_none()
             && let Some(reason) = &ending.reason
         {
             say(reason);
         }
-        caveat.into_iter().for_each(say);
+        caveat.filter(|_| signals::cause_of(ending.status).is_none()).into_iter().for_each(say);
         let scripts = self.failed_script.filter(|_| ending.status == 0).map(|(_, exit)| match exit {
             Exit::Status(status) => status,
             Exit::Signal(signal) => Interrupted(signal).status(),
@@ -312,11 +316,7 @@ impl<'a> Supervisor<'a> {
             Event::Disconnected(slot) if self.ending.is_none() => {
                 self.survey.living().into_iter().for_each(|other| self.nodes.order(other, &Order::Shun(slot)))
             }
-            Event::Forward(signal) if self.ending.is_none() => self
-                .survey
-                .living()
-                .into_iter()
-                .for_each(|slot| self.nodes.order(slot, &Order::Signal(signal))),
+            Event::Forward(signal) if self.ending.is_none() => self.handle_signal(signal),
             Event::Forward(_) | Event::Stop(_) | Event::Disconnected(_) => {}
             Event::Signal(signal) => {
                 // Whatever has not been shown by now never will be, so a good end no longer counts.
@@ -326,6 +326,33 @@ impl<'a> Supervisor<'a> {
                 self.hurried = true;
             }
         }
+    }
+
+    /// If only this machine has been asked for an end, and the job can do without it, it is to leave. So others must be heard first.
+    fn handle_signal(&mut self, signal: UserSignal) {
+        let mut workers = self.survey.own().flat_map(|(_, known)| known.workers.iter().copied());
+        let is_needed = self.restarts.is_none() && workers.any(|worker| self.is_fatal(worker));
+        drop(workers);
+        let is_decisive = !self.setting.is_apart() || !signal.asks_for_end() || is_needed;
+        if self.setting.is_apart() {
+            let first = Slot(self.setting.own_slots().start);
+            self.nodes.order(first, &Order::Announce(Claim { signal, is_decisive }));
+        }
+        // A warden passes signals on itself.
+        if is_decisive && self.restarts.is_none() {
+            self.pass_on(signal);
+        }
+    }
+
+    fn pass_on(&mut self, signal: UserSignal) {
+        signals::note_for_job(signal.number);
+        self.survey.living().into_iter().for_each(|slot| self.nodes.order(slot, &Order::Signal(signal)));
+    }
+
+    /// Whether the job ends with this worker's death.
+    fn is_fatal(&self, worker: WorkerId) -> bool {
+        let job = &self.setting.job;
+        job.on_failure() == OnFailure::Stop || (job.mode, worker) == (Mode::Threads, WorkerId(0))
     }
 
     fn handle_notice(&mut self, slot: Slot, notice: Notice) {
@@ -375,7 +402,8 @@ impl<'a> Supervisor<'a> {
             Notice::ScriptFailed(worker, exit) => self.handle_script_failure(worker, exit),
             Notice::ScriptFailedElsewhere(worker, exit) => self.note_script_failure(worker, exit),
             Notice::Left(how) => self.handle_loss(slot, how),
-            Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
+            Notice::Signalled(signal) if self.restarts.is_none() => self.pass_on(signal),
+            Notice::Signalled(_) | Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }
@@ -452,10 +480,6 @@ impl<'a> Supervisor<'a> {
         if was_gone || self.ending.is_some() {
             return;
         }
-        let job = &self.setting.job;
-        let fatal = |&worker: &WorkerId| {
-            job.on_failure() == OnFailure::Stop || (job.mode, worker) == (Mode::Threads, WorkerId(0))
-        };
         let is_news = self.lost.insert(slot);
         if is_news {
             self.record_failure(slot, None, what.clone());
@@ -465,7 +489,7 @@ impl<'a> Supervisor<'a> {
             && !self.has_first_started
             && self.setting.cluster.role == Role::Head
             && self.restarts.is_none();
-        match workers.into_iter().chain(has_first.then_some(WorkerId(0))).find(fatal) {
+        match workers.into_iter().chain(has_first.then_some(WorkerId(0))).find(|&it| self.is_fatal(it)) {
             Some(worker) => self.stop(format!("{} died with its node: {what}", self.setting.worker(worker))),
             None if is_news => say(what),
             None => {}

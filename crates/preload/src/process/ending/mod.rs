@@ -76,6 +76,7 @@ pub struct Manner {
 }
 
 pub fn start() {
+    runtime::on_new_handler(crate::trap::delivery::tell_main_of_handler);
     halt::start(|order, absent| conduct(order, absent, false));
     runtime::on_crash(|| finish(Manner { status: None, flushes_files: false }));
 }

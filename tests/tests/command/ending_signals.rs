@@ -1,0 +1,200 @@
+//! SIGHUP, SIGINT and SIGTERM reach the program once for each sending. They end the job only where no program can answer them.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
+use std::fs;
+
+const MODES: [&str; 3] = ["stop", "continue", "restart"];
+/// Each with the number of its workers that are to get a signal.
+const PROGRAMS: [(&str, usize); 2] = [("-- ./asked", 1), ("--ranks 3 -- ./ranks", 3)];
+
+/// Builds `./asked`, and the same as a program of ranks in `./ranks`.
+pub fn add_programs(sandbox: &Sandbox) {
+    let ranks = sandbox.compile("tests/programs/asked.c", &["-DRANKS", "-llockclock"]);
+    fs::rename(ranks, sandbox.path("ranks")).unwrap();
+    sandbox.compile("tests/programs/asked.c", &[]);
+}
+
+fn with_programs() -> Sandbox {
+    let sandbox = Sandbox::new();
+    add_programs(&sandbox);
+    sandbox.write_key("key", "a secret that is long enough");
+    sandbox
+}
+
+fn await_lines(jobs: &[Running], line: &str, count: usize) {
+    let seen = || jobs.iter().map(|job| job.stderr().matches(line).count()).sum::<usize>();
+    eventually(line, || (seen() >= count).then_some(()));
+}
+
+/// Has `send` send each of these signals to a job, which may have several commands. Then lets that end, and gives its output.
+pub fn ask(
+    sandbox: &Sandbox,
+    jobs: Vec<Running>,
+    receivers: usize,
+    names: &[&str],
+    send: impl Fn(&str),
+) -> String {
+    await_lines(&jobs, "ready\n", receivers);
+    for (count, name) in (1..).zip(names) {
+        send(name);
+        await_lines(&jobs, "asked\n", count * receivers);
+    }
+    fs::write(sandbox.path("stop"), "").unwrap();
+    let output = jobs.into_iter().map(|job| job.finish().success()).collect();
+    fs::remove_file(sandbox.path("stop")).unwrap();
+    output
+}
+
+fn kill(sandbox: &Sandbox, name: &str, targets: &str) {
+    sandbox.shell(&format!("kill -{name} -- {targets}")).finish().success();
+}
+
+fn start(sandbox: &Sandbox, options: &str) -> Running {
+    remote_shell(sandbox, &format!("exec setsid ./lockclock run --failure-timeout 60s {options}"))
+}
+
+/// `target` comes before the command's id in the arguments of `kill`.
+fn in_every_mode(machines: &str, argument: &str, target: &str) {
+    let sandbox = with_programs();
+    for (mode, (program, receivers)) in MODES.into_iter().flat_map(|mode| PROGRAMS.map(|it| (mode, it))) {
+        let job = start(&sandbox, &format!("{machines} --on-failure {mode} {program} {argument}"));
+        let targets = format!("{target}{}", job.pid());
+        let output =
+            ask(&sandbox, vec![job], receivers, &["TERM", "HUP", "INT"], |it| kill(&sandbox, it, &targets));
+        assert_eq!(output, "1 1 1\n".repeat(receivers), "{mode} {program}");
+    }
+}
+
+#[test]
+fn those_for_the_command_are_passed_on() {
+    in_every_mode("", "", "");
+}
+
+#[test]
+fn those_for_every_process_come_once() {
+    in_every_mode("", "once", "-");
+}
+
+#[test]
+fn they_are_passed_on_over_ssh() {
+    in_every_mode(REMOTE, "", "");
+}
+
+#[test]
+fn a_handler_that_another_thread_has_installed_gets_them() {
+    let sandbox = with_programs();
+    for mode in MODES {
+        let job = start(&sandbox, &format!("--on-failure {mode} -- ./asked thread"));
+        let targets = job.pid().to_string();
+        assert_eq!(
+            ask(&sandbox, vec![job], 1, &["HUP", "TERM"], |it| kill(&sandbox, it, &targets)),
+            "1 0 1\n"
+        );
+    }
+}
+
+fn start_apart(sandbox: &Sandbox, hosts: &str, options: &str) -> Vec<Running> {
+    let name = sandbox.job_name();
+    let options =
+        |index| format!("--name {name} --hosts {hosts} --host-index {index} --key-file key {options}");
+    let start = |index| {
+        sandbox.shell(&format!("exec setsid ./lockclock run --workers-per-node 1 {}", options(index)))
+    };
+    (0..3).map(start).collect()
+}
+
+#[test]
+fn one_for_every_machine_comes_once() {
+    let (sandbox, (_network, hosts)) = (with_programs(), own_addresses(3));
+    for (mode, (program, receivers)) in MODES.into_iter().flat_map(|mode| PROGRAMS.map(|it| (mode, it))) {
+        let jobs =
+            start_apart(&sandbox, &hosts, &format!("--failure-timeout 60s --on-failure {mode} {program}"));
+        let targets = jobs.iter().map(|job| format!("{} ", job.pid())).collect::<String>();
+        let output = ask(&sandbox, jobs, receivers, &["TERM"], |it| kill(&sandbox, it, &targets));
+        assert_eq!(output, "0 0 1\n".repeat(receivers), "{mode} {program}");
+    }
+}
+
+#[test]
+fn one_for_a_machine_that_the_job_needs_reaches_main() {
+    let (sandbox, (_network, hosts)) = (with_programs(), own_addresses(3));
+    let jobs = start_apart(&sandbox, &hosts, "-- ./asked");
+    await_workers(&sandbox, 3);
+    let targets = jobs[1].pid().to_string();
+    assert_eq!(ask(&sandbox, jobs, 1, &["TERM"], |it| kill(&sandbox, it, &targets)), "0 0 1\n");
+}
+
+#[test]
+fn a_job_that_restarts_goes_on_when_mains_machine_shuts_down() {
+    let (sandbox, (_network, hosts)) = (with_programs(), own_addresses(3));
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let mut jobs = start_apart(&sandbox, &hosts, "--on-failure restart -- ./patient");
+    await_lines(&jobs, "ready\n", 1);
+    kill(&sandbox, "TERM", &format!("-{}", jobs[0].pid()));
+    assert_eq!(jobs.remove(0).finish().stdout, "");
+    await_lines(&jobs, "was lost", 1);
+    fs::write(sandbox.path("stop"), "").unwrap();
+    assert!(jobs.into_iter().map(|job| job.finish().success()).collect::<String>().ends_with("done\n"));
+}
+
+#[test]
+fn one_that_the_program_does_not_handle_ends_it_and_loses_no_output() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/patient.c", &[]);
+    for mode in MODES {
+        let job = [start(&sandbox, &format!("--on-failure {mode} -- ./patient"))];
+        await_lines(&job, "ready\n", 1);
+        let [job] = job;
+        signal(job.pid(), Signal::TERM);
+        let finished = job.finish();
+        assert_eq!(
+            (finished.status.code(), &*finished.stdout, &*finished.stderr),
+            (Some(143), "begun\n", "ready\n")
+        );
+        assert_nothing_left(&sandbox);
+    }
+}
+
+#[test]
+fn nor_does_it_wait_for_the_reader_of_the_output() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("mkfifo pipe").finish().success();
+    let job = sandbox.shell("exec ./lockclock run -- yes 1<> pipe");
+    sandbox.shell("head -c 1 pipe").finish().success();
+    signal(job.pid(), Signal::TERM);
+    assert!(!job.finish().status.success());
+    assert_nothing_left(&sandbox);
+}
+
+#[test]
+fn a_second_ctrl_c_ends_the_job_and_leaves_nothing() {
+    let sandbox = with_programs();
+    for options in ["", "--on-failure restart", REMOTE] {
+        let job = [start(&sandbox, &format!("{options} -- ./asked"))];
+        await_lines(&job, "ready\n", 1);
+        signal(job[0].pid(), Signal::INT);
+        await_lines(&job, "asked\n", 1);
+        assert!(is_alive(job[0].pid()));
+        let [job] = job;
+        signal(job.pid(), Signal::INT);
+        assert_eq!(job.finish().status.code(), Some(130));
+        assert_nothing_left(&sandbox);
+    }
+}
+
+#[test]
+fn the_end_of_an_input_whose_producer_is_killed_too_does_not_come_first() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/stacker.c", &[]);
+    for options in ["--on-failure restart", REMOTE] {
+        let run = format!("./lockclock run {options} --failure-timeout 60s -- ./stacker");
+        let script = format!("exec setsid bash -c 'exec {run} < <(seq 9; exec sleep 1000)'");
+        let job = [remote_shell(&sandbox, &script)];
+        await_lines(&job, "45 so far\n", 1);
+        let [job] = job;
+        kill(&sandbox, "INT", &format!("-{}", job.pid()));
+        let finished = job.finish();
+        assert_eq!((finished.status.code(), &*finished.stdout), (Some(130), ""));
+    }
+}
