@@ -62,6 +62,8 @@ pub enum Notice {
         /// What happened, and the remedy.
         reason: String,
     },
+    /// It has become a member of the job.
+    Joined,
     /// A worker's process runs.
     Started {
         /// Which worker.
@@ -80,7 +82,7 @@ pub enum Notice {
     },
     /// The job goes on without a worker, which may have been on any node.
     Died(Death),
-    /// The job has new members or chains, or this node is a member for the first time.
+    /// The job has new members or chains.
     Changed {
         /// The nodes that were dropped.
         lost: Vec<Member>,

@@ -149,10 +149,13 @@ impl<'a> Daemon<'a> {
             // Those that started earlier have their join requests ready, and would otherwise wait to repeat them.
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
         }
-        let mut turned = now();
+        let (mut turned, mut has_joined) = (now(), false);
         loop {
             keepalive.visit(&self.node, &self.network, turned);
             if self.node.view().is_some() {
+                if !std::mem::replace(&mut has_joined, true) {
+                    self.launcher.tell(Notice::Joined);
+                }
                 self.network.meet_another(turned);
                 let findings = self.chore.take().and_then(|it| self.chores.begin(it, &mut self.node, now()));
                 self.report_chore(findings);

@@ -147,7 +147,7 @@ impl Sink for Here {
         if let News::Notice(notice) = &news {
             self.report.trace().hear(slot, notice);
             match notice {
-                Notice::Changed { .. } | Notice::Started { .. } => signals::note_begun(),
+                Notice::Joined => signals::note_begun(),
                 Notice::Ended(ending) => signals::note_stage(Stage::Ended(ending.status)),
                 _ => {}
             }

@@ -318,7 +318,7 @@ impl Sink for Tap {
                 return report(Progress::Sample(self.group(slot), sample));
             }
             News::Notice(Notice::Signalled(signal)) => return user_signals::add(signal),
-            News::Notice(Notice::Changed { .. }) => self.note_stage(Stage::Running),
+            News::Notice(Notice::Joined) => self.note_stage(Stage::Running),
             News::Notice(Notice::Ended(Ending { status, .. })) => self.note_stage(Stage::Ended(status)),
             _ => {}
         }

@@ -403,7 +403,11 @@ impl<'a> Supervisor<'a> {
             Notice::ScriptFailedElsewhere(worker, exit) => self.note_script_failure(worker, exit),
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Signalled(signal) if self.restarts.is_none() => self.pass_on(signal),
-            Notice::Signalled(_) | Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
+            Notice::Signalled(_)
+            | Notice::Joined
+            | Notice::Bound
+            | Notice::Unbound { .. }
+            | Notice::Finished => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }
