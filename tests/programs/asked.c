@@ -1,4 +1,4 @@
-/* Tells on standard error of each SIGHUP, SIGINT and SIGTERM, until there is a file called "stop". Then it prints their numbers.
+/* Tells on standard error of each SIGHUP, SIGINT, SIGTERM and SIGUSR1, until there is a file called "stop". Then it counts the first three.
    With "thread" another thread installs the handler while main waits for it, and with "once" a second signal finds none. */
 #include <pthread.h>
 #include <signal.h>
@@ -18,6 +18,7 @@ static void take(int signal) { counts[signal]++, (void)!write(2, "asked\n", 6); 
 static void *serve(void *unused) {
     struct sigaction action = {.sa_handler = take, .sa_flags = flags};
     sigaction(SIGHUP, &action, NULL), sigaction(SIGINT, &action, NULL), sigaction(SIGTERM, &action, NULL);
+    sigaction(SIGUSR1, &action, NULL);
     fputs("ready\n", stderr);
     while (access("stop", F_OK)) usleep(10000);
     return unused;

@@ -126,6 +126,18 @@ fn one_for_a_machine_that_the_job_needs_reaches_main() {
 }
 
 #[test]
+fn a_warning_to_any_one_machine_reaches_main() {
+    let (sandbox, (_network, hosts)) = (with_programs(), own_addresses(3));
+    for mode in ["stop", "restart"] {
+        let jobs =
+            start_apart(&sandbox, &hosts, &format!("--failure-timeout 60s --on-failure {mode} -- ./asked"));
+        await_workers(&sandbox, 3);
+        let targets = jobs[1].pid().to_string();
+        assert_eq!(ask(&sandbox, jobs, 1, &["USR1"], |it| kill(&sandbox, it, &targets)), "0 0 0\n");
+    }
+}
+
+#[test]
 fn a_job_that_restarts_goes_on_when_mains_machine_shuts_down() {
     let (sandbox, (_network, hosts)) = (with_programs(), own_addresses(3));
     sandbox.compile("tests/programs/patient.c", &[]);
