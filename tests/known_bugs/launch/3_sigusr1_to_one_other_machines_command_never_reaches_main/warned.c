@@ -1,1 +1,0 @@
-../../../programs/warned.c
