@@ -16,6 +16,8 @@ mod kept_pages;
 mod libcs_state;
 #[path = "threads/mapped_files.rs"]
 mod mapped_files;
+#[path = "threads/mapped_signs.rs"]
+mod mapped_signs;
 #[path = "threads/marked_atomics.rs"]
 mod marked_atomics;
 #[path = "threads/memory.rs"]

@@ -13,6 +13,8 @@ pub struct Neighbours {
     pub note_unseen_write: fn(u64, Range<u64>),
     /// Has mappings follow those, if this is a place where they can.
     pub show_unseen_writes: fn(),
+    /// Has mapped files get their stores, before a write that no trap sees and that another program may notice.
+    pub before_sign: fn(),
     /// Whether a descriptor leads where standard output or error does.
     pub is_output: fn(c_int) -> bool,
     /// Sends on this thread's unfinished lines.
@@ -27,6 +29,7 @@ const NONE: Neighbours = Neighbours {
     around_unseen_writes: |_, work| work(),
     note_unseen_write: |_, _| (),
     show_unseen_writes: || (),
+    before_sign: || (),
     is_output: |_| false,
     flush_output: || (),
     may_have_children: || false,

@@ -63,6 +63,7 @@ fn is_remote(unit: c_int) -> bool {
 }
 
 fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
+    crate::services::mappings::signs::before_giving();
     let ask = || {
         place::tell_if_changed();
         remote::ask(MAIN, work, argument)

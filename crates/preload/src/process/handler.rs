@@ -97,6 +97,7 @@ fn consider(call: SystemCall) -> Emulated {
         return services::serve_program(call);
     }
     if output::comes_before_stores(call) {
+        output::before_printing();
         return runtime::ordering::withholding(|| services::serve_program(call));
     }
     settings::follow_after_interrupt();

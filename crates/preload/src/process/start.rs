@@ -9,7 +9,7 @@ use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
 use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop};
 use crate::remote::descriptors;
-use crate::services::mappings::{transfers, unseen};
+use crate::services::mappings::{signs, transfers, unseen};
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
 use crate::trap::{dispatch, strays};
@@ -68,6 +68,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         around_unseen_writes: |files, work| transfers::around_unseen_writes(files, work),
         note_unseen_write: unseen::note,
         show_unseen_writes: unseen::show,
+        before_sign: signs::before_giving,
         is_output: output::is_duplicate,
         flush_output: output::flush_own,
         may_have_children: children::may_be_running,

@@ -1,8 +1,10 @@
 //! Threads may hand work over through a pipe, a socket, an `eventfd` or a signal, and leave the data in memory. So
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
+use super::signs;
 use crate::base::context::is_alone;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_calls::Deed;
 use crate::remote;
 use crate::remote::descriptors::{is_channel, owner_of, regular};
 use crate::services::mappings::outsiders::{self, Moment};
@@ -101,12 +103,12 @@ pub fn with_other_lockers(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
     Some(result)
 }
 
-/// Has `make` make a call, and keeps mappings in step if a child may be at its other end.
+/// Has `make` make a call, and keeps mappings in step if a child may be at its other end, or any program may take it as a sign.
 pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
     let [descriptor, command, ..] = call.arguments.map(|argument| argument as c_int);
     let meets = is_meeting(call) || call.number == SYS_fcntl && [F_SETLK, F_SETLKW].contains(&command);
     let (writes, reads) = (TELLS.contains(&call.number), READS.contains(&call.number));
-    let tells = meets || writes || call.number == SYS_kill;
+    let tells = meets || writes || call.deed() == Deed::Signal;
     let hears = meets || reads || call.awaits_event();
     let is_on_channel = || match owner_of(descriptor) {
         Some(owner) => remote::try_ask(owner, is_channel, descriptor) == Some(true),
@@ -114,20 +116,20 @@ pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated
     };
     let is_transfer = writes || reads;
     if !(tells || hears) || is_transfer && descriptor <= STDERR_FILENO {
-        return make(call);
+        return signs::around(call, make);
     } else if meets {
         outsiders::look_for_new_children();
     }
     if !outsiders::may_share() {
         // Another thread may start the first child while this one waits.
-        let result = make(call);
+        let result = signs::around(call, make);
         let has_heard = hears && !is_alone() && matches!(result, Some(Ok(_)));
         if has_heard && outsiders::may_share() && (!is_transfer || is_on_channel()) {
             outsiders::keep_in_step(Moment::Hearing);
         }
         return result;
     } else if is_transfer && !is_on_channel() {
-        return make(call);
+        return signs::around(call, make);
     }
     if tells {
         let parts = [SYS_close, SYS_shutdown].contains(&call.number);

@@ -22,5 +22,6 @@ pub mod record_locks;
 pub mod sequel;
 pub mod shelter;
 mod signal_waits;
+mod signs;
 pub mod strays;
 pub mod wrappers;

@@ -79,13 +79,18 @@ pub enum Writer<'a> {
 }
 
 impl Window {
+    /// Whether the file lacks any store that this thread sees. The window must be locked.
+    pub fn has_stores(&self) -> bool {
+        self.changed(&self.range).next().is_some()
+    }
+
     /// The pieces of `part`, each within one page, that hold stores which the file lacks.
-    fn changed(&self, part: &Range<usize>) -> Vec<Range<usize>> {
+    fn changed(&self, part: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
         let is_changed = |piece: &Range<usize>| {
             // SAFETY: both are the window's.
             self.twin_of(piece).is_some_and(|twin| unsafe { differs(piece.clone(), bytes(twin)) })
         };
-        self.runs.shown(part).into_iter().flat_map(|run| pieces(run, PAGE_SIZE)).filter(is_changed).collect()
+        self.runs.shown(part).into_iter().flat_map(|run| pieces(run, PAGE_SIZE)).filter(is_changed)
     }
 
     /// Writes the stores made to `part` of a writable window to the file. False only if there were none.
@@ -103,7 +108,7 @@ impl Window {
             }
             let foreign = unsaved::foreign(&part);
             window.runs.shown(&part).iter().for_each(unsaved::list);
-            let changed = window.changed(&part);
+            let changed = Vec::from_iter(window.changed(&part));
             if (!changed.is_empty() || occasion == Occasion::Syncing)
                 && let Err(error) = window.write(&changed, &foreign, occasion)
             {

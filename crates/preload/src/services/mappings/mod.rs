@@ -5,7 +5,7 @@
 //!
 //! The rule for a copy has two halves, and any thread may apply either.
 //! - The file is given the stores before anything can look at it: a system call on those bytes, a private mapping of them, a
-//!   child, `msync`, `munmap`, or the program's end in any way. `msync`, `fsync`, a child and the end are given every saved
+//!   child, a [sign](signs) to another program, `msync`, `munmap`, or the program's end in any way. `msync`, `fsync`, a child and the end are given every saved
 //!   store, and the others those that their thread has been shown.
 //! - The copy is given the file's bytes after anything has changed them, and that is published: after a system call
 //!   by descriptor or by name, the wait for a child, or `MS_INVALIDATE`.
@@ -31,6 +31,7 @@ pub mod private;
 mod reach;
 mod runs;
 mod scratch;
+pub mod signs;
 pub mod transfers;
 pub mod unsaved;
 pub mod unseen;

@@ -33,12 +33,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// A pass over so much, in all, costs less than watching.
-const SMALL_BYTES: usize = 1 << 20;
+pub(super) const SMALL_BYTES: usize = 1 << 20;
 /// So many calls of a burst get a write-back, in case a child is about to use the file for the first time.
 const PASSES_IN_BURST: u32 = 8;
 /// Another burst may begin after so many times as long as the last write-back took.
 const RESTS_BETWEEN_BURSTS: u32 = 200;
-/// A file's first bytes often announce the rest to readers that hold no lock, so at a lock they are written last.
+/// A file's first bytes often announce the rest to readers that hold no lock, so before a lock or a sign they are written last.
 const HEAD_BYTES: u64 = 128;
 const ALL: Range<u64> = 0..u64::MAX;
 
@@ -113,11 +113,10 @@ pub fn keep_in_step(moment: Moment) {
         }
         let new = (Uses::default(), Watched { has_changed: true, calls, passes, ..Watched::default() });
         let (uses, mut watched) = known.unwrap_or(new);
-        // The kernel does not say who has read it. Once the program's own calls may have, no write-back is left out.
+        // Once the program's own calls may have read it, no write-back is left out.
         let is_called = calls != watched.calls;
-        watched.is_shared |=
-            uses.may_be_read && !is_called && passes == watched.passes || hold == Some(Hold::Mapped);
-        (watched.has_changed, watched.passes) = (watched.has_changed || uses.may_be_written, passes);
+        watched.note(uses, calls, passes);
+        watched.is_shared |= hold == Some(Hold::Mapped);
         if watched.is_shared {
             window.locked(|it| it.state.was_read_behind |= it.state.watcher.is_some());
         }
@@ -128,6 +127,23 @@ pub fn keep_in_step(moment: Moment) {
     if moment == Moment::Hearing {
         publish_quietly();
     }
+}
+
+/// Runs `work`, which may use a window's file, so that this thread's watch does not take a child's use for that, nor the reverse.
+pub(super) fn beside_watch(window: &mut Window, work: impl FnOnce(&mut Window)) {
+    let start = window.range.start;
+    let Some((uses, mut watched)) =
+        WATCHED.with(|all| all.get(&start).copied()).and_then(|it| Some((watch::take(start)?, it)))
+    else {
+        return work(window);
+    };
+    let (calls, passes) = window.locked(|it| (it.state.calls, it.state.passes));
+    watched.note(uses, calls, passes);
+    work(window);
+    if window.locked(|it| it.state.passes) != passes {
+        watched.note_own_use(window);
+    }
+    WATCHED.with(|all| all.insert(start, watched));
 }
 
 /// To be told when a child has been waited for. All windows then show what it has written.
@@ -167,7 +183,17 @@ impl Watched {
             self.next_burst = began + clock::now().saturating_sub(began) * RESTS_BETWEEN_BURSTS;
             self.passes_in_burst = self.passes_in_burst.saturating_add(1);
         }
-        // So that whatever is seen next is known to be another's doing.
+        self.note_own_use(window);
+    }
+
+    /// Takes what the watch has seen, and the window's counts. The kernel does not say who has read the file.
+    fn note(&mut self, uses: Uses, calls: u64, passes: u64) {
+        self.is_shared |= uses.may_be_read && calls == self.calls && passes == self.passes;
+        (self.has_changed, self.passes) = (self.has_changed || uses.may_be_written, passes);
+    }
+
+    /// So that whatever is seen next is known to be another's doing.
+    fn note_own_use(&mut self, window: &mut Window) {
         self.has_changed |= watch::take(window.range.start).is_none_or(|uses| uses.may_be_written);
         self.passes = window.locked(|it| it.state.passes);
     }
@@ -200,6 +226,11 @@ impl Window {
             Moment::Hearing => self.catch_up_with_others(),
             Moment::Telling | Moment::Parting => _ = self.give_stores(&ALL),
         }
+    }
+
+    /// False if there were none.
+    pub(super) fn give_all_stores(&mut self) -> bool {
+        self.give_stores(&(HEAD_BYTES..u64::MAX)) | self.give_stores(&(0..HEAD_BYTES))
     }
 
     /// False if there were none. A file that this thread cannot reach is passed over, since the program has not asked for it.
@@ -236,11 +267,7 @@ impl LockedFile {
     }
 
     pub fn write_back(&self) {
-        let write_back = |window: &mut Window| {
-            window.give_stores(&(HEAD_BYTES..u64::MAX));
-            window.give_stores(&(0..HEAD_BYTES));
-        };
-        for_each(|mapped| self.is_shown_by(mapped), write_back);
+        for_each(|mapped| self.is_shown_by(mapped), |window| _ = window.give_all_stores());
     }
 
     pub fn catch_up(&self) {

@@ -65,6 +65,8 @@ static SENDING_FROM: AtomicUsize = AtomicUsize::new(0);
 pub static IS_AWAITING_READER: Flag = Flag::new();
 /// Whether it is emptying a buffer only because, in a strict job, any store may hand over what was printed. That write is not the program's, and waits for no thread.
 pub static IS_PRINTING_EARLY: Flag = Flag::new();
+/// Whether it is emptying one [before its stores are shown](before_showing), when it can make no call.
+static IS_SHOWING: Flag = Flag::new();
 static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
@@ -167,16 +169,16 @@ pub fn before_showing(may_be_anywhere: bool) {
     if !is_sending() && !may_wait_for_a_thread() {
         send_finished();
     }
-    let is_in_use = || is_sending() || CALLS.iter().any(|calls| calls.load(Relaxed) > 0);
+    let is_in_use = || is_sending() || is_in_call();
     if !in_program() || runtime::in_handler() || is_in_use() || may_wait_for_a_thread() {
         return;
     }
     // SAFETY: the standard streams last as long as the process.
     let are_free = streams().files.iter().all(|&file| !unsafe { stream_fields::is_locked(file as _) });
     if are_free && !may_be_anywhere {
-        flush_streams();
+        IS_SHOWING.during(flush_streams);
     } else if are_free && !PRINTS_UNLOCKED.get() {
-        (0..2).for_each(flush_stream);
+        IS_SHOWING.during(|| (0..2).for_each(flush_stream));
     }
     let is_synchronising = synchronisation::PRESENT_CALL.load(Relaxed) != 0;
     for index in 0..2 {
@@ -289,7 +291,22 @@ pub fn note_unlocked(stream: *mut FILE) {
 
 /// All that is written to standard output (0) or error (1) is to stay together, until [`end_call`].
 pub fn begin_call(index: usize) {
+    // In a strict job what it prints leaves without a write, at a moment when no mapping can be written back.
+    if runtime::ordering::has_begun() && !is_in_call() {
+        (neighbours().before_sign)();
+    }
     CALLS[index].fetch_add(1, Relaxed);
+}
+
+fn is_in_call() -> bool {
+    CALLS.iter().any(|calls| calls.load(Relaxed) > 0)
+}
+
+/// To be told of a write that [comes before stores](comes_before_stores), before those are withheld.
+pub fn before_printing() {
+    if !(IS_SHOWING.get() || runtime::ordering::has_begun() && is_in_call()) {
+        (neighbours().before_sign)();
+    }
 }
 
 /// If the first part of some call is held back, the rest is in libc's buffer. They go together.

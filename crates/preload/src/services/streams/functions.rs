@@ -224,6 +224,7 @@ pub fn flush(stream: *mut FILE, flush_own: impl FnOnce() -> c_int) -> c_int {
         retired::flush_own(|_, error| result = Err(error));
         result
     };
+    (neighbours().before_sign)();
     let others = descriptors::owners().into_iter().filter(|&owner| owner != me());
     // A process that is gone has closed its streams, or else its death is the program's news.
     let flush_in = |owner| {

@@ -248,6 +248,11 @@ impl Proxy {
 
     fn exchange(&mut self, written: &[u8], operation: Operation) -> (Report, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
+        if !written.is_empty()
+            || matches!(operation, Operation::Flush | Operation::Close | Operation::ClosePipe)
+        {
+            (neighbours().before_sign)();
+        }
         if self.real.is_output && !reads {
             (neighbours().flush_output)();
         }

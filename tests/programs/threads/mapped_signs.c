@@ -1,0 +1,52 @@
+/* Stores to a mapped file, gives a sign, and then sleeps, so that only the sign can have brought the store to the file.
+   The arguments are the sign, the mapping's length in kilobytes, and "thread" if a second thread is to do all that. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static char *mapping;
+static const char *sign;
+static size_t length;
+static FILE *progress;
+static int other;
+
+static int is(const char *name) { return !strcmp(sign, name); }
+
+static void *work(void *unused) {
+    pid_t child = 0;
+    int lock = open("progress", O_RDONLY);
+    if (is("unlock") || is("close")) flock(lock, LOCK_EX);
+    if (is("wait")) posix_spawnp(&child, "sh", 0, 0, (char *[]){"sh", "-c", "until grep -q x data; do sleep 0.01; done", 0}, environ);
+    mapping[length - 1] = 'x';
+    if (is("print")) puts("data"), fflush(stdout);
+    if (is("stream")) fputs("data\n", progress), fflush(progress);
+    if (is("write")) (void)!write(other, "x", 1);
+    if (is("name")) mkdir("done", 0700);
+    if (is("unlock")) flock(lock, LOCK_UN);
+    if (is("close")) close(lock);
+    if (is("signal")) sigqueue(getppid(), 0, (union sigval){0});
+    if (is("wait")) waitpid(child, NULL, 0);
+    for (;;) sleep(1000);
+    return unused;
+}
+
+int main(int count, char **words) {
+    sign = words[1], length = atol(words[2]) << 10;
+    int file = open("data", O_RDWR | O_CREAT | O_TRUNC, 0600);
+    progress = fopen("progress", "w"), other = open("other", O_WRONLY | O_CREAT, 0600);
+    if (ftruncate(file, length)) return 1;
+    mapping = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    pthread_t thread;
+    if (count > 3) pthread_create(&thread, NULL, work, NULL), pthread_join(thread, NULL);
+    else work(NULL);
+}
