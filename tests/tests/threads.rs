@@ -2,6 +2,8 @@
 
 #[path = "threads/atomics.rs"]
 mod atomics;
+#[path = "threads/buffers.rs"]
+mod buffers;
 #[path = "threads/discarded.rs"]
 mod discarded;
 #[path = "threads/endings.rs"]

@@ -152,10 +152,14 @@ interposers! {
         status
     };
 
-    /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
     fn [setvbuf](stream: Stream, buffer: *mut c_char, mode: c_int, size: usize) -> c_int as real => {
-        let buffer = if is_shared(buffer.addr()) { std::ptr::null_mut() } else { buffer };
-        if streams::is_foreign(stream) { streams::set_buffering(stream, mode) } else { real(stream, buffer, mode, size) }
+        if streams::is_foreign(stream) {
+            streams::set_buffering(stream, mode, (!buffer.is_null()).then_some(size))
+        } else if is_shared(buffer.addr()) {
+            streams::set_own_buffer(stream, mode, Some(size))
+        } else {
+            real(stream, buffer, mode, size)
+        }
     };
     fn [setbuffer](stream: Stream, buffer: *mut c_char, size: usize)
         => _ = setvbuf(stream, buffer, if buffer.is_null() { libc::_IONBF } else { libc::_IOFBF }, size);

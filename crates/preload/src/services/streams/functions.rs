@@ -2,7 +2,7 @@
 
 use super::proxy::{self, is_foreign};
 use super::visit::{Operation, open};
-use super::{AT_END, FAILED, fields, retired, standard_input};
+use super::{AT_END, FAILED, buffers, fields, retired, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::neighbours;
@@ -144,8 +144,8 @@ pub fn gathering(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
 }
 
 /// `setvbuf` of a foreign stream.
-pub fn set_buffering(stream: *mut FILE, mode: c_int) -> c_int {
-    apply(stream, Operation::Buffer(mode))
+pub fn set_buffering(stream: *mut FILE, mode: c_int, size: Option<usize>) -> c_int {
+    apply(stream, Operation::Buffer(mode, size))
 }
 
 /// `fread` of a foreign stream, in bytes.
@@ -179,7 +179,7 @@ pub fn close(stream: *mut FILE, is_pipe: bool, close_own: impl FnOnce() -> c_int
     let operation = if is_pipe { Operation::ClosePipe } else { Operation::Close };
     if !is_foreign(stream) {
         pages::unlist(stream.addr());
-        return close_own();
+        return buffers::closing(stream, close_own);
     }
     runtime::holding_handlers(|| {
         let result = apply(stream, operation);

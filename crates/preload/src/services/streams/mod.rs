@@ -10,6 +10,7 @@
 //!
 //! Nobody watches over the process of a thread that has ended, so its streams [keep nothing](retire) in their buffers.
 
+mod buffers;
 mod folders;
 mod functions;
 mod proxy;
@@ -17,6 +18,7 @@ mod retired;
 mod seeks;
 mod visit;
 
+pub use buffers::set_own_buffer;
 pub use functions::{
     close, flush, gathering, is_opening, lock, lock_now, open_by_descriptors_name, opening, read_foreign,
     reopening, set_buffering, unlock,

@@ -52,8 +52,8 @@ pub enum Operation {
     Seek(i64, c_int),
     /// Gives the position. Unlike a seek by nothing, it neither ends a series of writes nor drops what was pushed back.
     Tell,
-    /// `setvbuf`, with a buffer of libc's.
-    Buffer(c_int),
+    /// `setvbuf`, with the size of the buffer if the program has offered one.
+    Buffer(c_int, Option<usize>),
     Flush,
     Close,
     /// The same for a stream of `popen`.
@@ -210,7 +210,7 @@ impl Operation {
                 }
                 Self::Tell => libc::ftello(stream),
                 Self::Seek(offset, from) => libc::fseeko(stream, offset, from).into(),
-                Self::Buffer(mode) => libc::setvbuf(stream, std::ptr::null_mut(), mode, 0).into(),
+                Self::Buffer(mode, size) => set_own_buffer(stream, mode, size).into(),
                 Self::Flush => libc::fflush(stream).into(),
                 Self::Close => libc::fclose(stream).into(),
                 Self::ClosePipe => libc::pclose(stream).into(),
