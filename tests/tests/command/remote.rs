@@ -177,6 +177,24 @@ fn a_child_that_has_closed_the_output_runs_on_too() {
 }
 
 #[test]
+fn a_warden_that_is_slow_to_exit_spares_the_last_child() {
+    if !lockclock_tests::installed(&["strace"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/leaver.c", &[]);
+    let slowly =
+        "#!/bin/sh\nstrace -o /dev/null -e inject=exit_group:delay_enter=2s sh \"$@\"; echo >> gone\n";
+    fs::write(sandbox.path("slowly"), slowly).unwrap();
+    let run =
+        format!("./lockclock run {REMOTE} --on-failure restart --failure-timeout 60s -- ./leaver quiet");
+    remote_shell(&sandbox, &format!("chmod +x slowly; LOGIN_SHELL=./slowly {run}")).finish().success();
+    eventually("the wardens to exit", || fs::read(sandbox.path("gone")).ok().filter(|it| it.len() == 3));
+    sandbox.shell("kill -0 $(cat child) && touch go").finish().success();
+    eventually("the child's work", || sandbox.path("done").exists().then_some(()));
+}
+
+#[test]
 fn input_that_the_program_has_not_read_is_left_for_the_shell() {
     for options in indirect_jobs() {
         let sandbox = Sandbox::new();

@@ -50,6 +50,8 @@ pub struct State {
     pub run: Run,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
+    /// The job is over, and the warden is about to leave those running.
+    pub spares_leftovers: bool,
     /// When a SIGTERM first reached this warden or a worker of its, since boot.
     signalled: Option<Duration>,
     /// When the head said that it has had one, likewise.
@@ -97,6 +99,7 @@ impl Warden {
             logic,
             run: Run::default(),
             leftovers: None,
+            spares_leftovers: false,
             signalled: None,
             asked_to_stop: None,
             is_machine_signalled: false,

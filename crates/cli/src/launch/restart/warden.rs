@@ -107,7 +107,11 @@ pub fn run(
     } else if let Some(term) = warden.term() {
         tell(&Up::Members(term.incarnation.members.iter().map(|member| member.machine).collect()));
     }
-    Ok((Outcome { ending, picture, has_left }, warden.with(|state| state.leftovers.take())))
+    let leftovers = warden.with(|state| {
+        state.spares_leftovers = state.leftovers.is_some();
+        state.leftovers.take()
+    });
+    Ok((Outcome { ending, picture, has_left }, leftovers))
 }
 
 /// A connection that cannot be taken for want of a descriptor would wait for ever.
@@ -232,8 +236,11 @@ fn obey_head(warden: &Arc<Warden>) {
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
         }
-        end_descendants(&[]);
-        std::process::exit(1);
+        // The head hangs up as soon as it has heard of the program's last children, which may be before this process has gone.
+        if !warden.with(|state| state.spares_leftovers) {
+            end_descendants(&[]);
+            std::process::exit(1);
+        }
     });
 }
 
