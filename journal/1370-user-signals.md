@@ -21,4 +21,4 @@ As first built, the signal was forwarded at once. Reading that again showed a ho
 
 A wrong first guess was that forwarding is enough under `restart`. A machine that dies after the warning undoes the program's flag, and Slurm warns only once. So wardens keep each signal until a later checkpoint is whole.
 
-**Left.** A `signalfd` is read without the runtime, and may show both copies.
+**Left.** A `signalfd` is read without the runtime, and may show both copies. [1460](1460-a-signalfd-shows-a-signal-once.md) mends that.

@@ -347,6 +347,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Ids and users after going back](1362-ids-and-users-after-going-back.md)
 - [Marked claims](1363-marked-claims.md)
 - [SIGUSR1 and SIGUSR2](1370-user-signals.md)
+- [A `signalfd` shows a signal once](1460-a-signalfd-shows-a-signal-once.md)
 - [Signals that ask for an end](1740-signals-that-ask-for-an-end.md)
 - [Stores reach a mapped file before any sign](1741-signs.md)
 - [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)

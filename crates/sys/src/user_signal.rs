@@ -27,22 +27,23 @@ pub struct UserSignal {
 
 /// How far a signal has come on its way to the program.
 #[derive(Clone, Copy, PartialEq)]
-#[repr(u64)]
+#[repr(i32)]
 pub enum Mark {
     /// The command has passed it on.
-    Forwarded = u64::from_le_bytes(*b"lc:fward"),
+    Forwarded = i32::from_le_bytes(*b"lc:f"),
     /// The same, but late: the program may have gone back to before it had a handler.
-    Replayed = u64::from_le_bytes(*b"lc:again"),
+    Replayed = i32::from_le_bytes(*b"lc:r"),
     /// A worker has found that it is no duplicate.
-    Admitted = u64::from_le_bytes(*b"lc:admit"),
+    Admitted = i32::from_le_bytes(*b"lc:a"),
 }
 
-/// The start of a sent signal's `siginfo_t`. The kernel carries `mark` along with the rest, and leaves it 0 in its own.
+/// The start of a sent signal's `siginfo_t`.
 #[repr(C)]
 pub struct Header {
     /// The signal.
     pub number: c_int,
-    error: c_int,
+    /// `si_errno`, which the kernel leaves 0 in its own. A `signalfd` shows it, as it does no unused word.
+    pub mark: c_int,
     /// `si_code`.
     pub code: c_int,
     padding: c_int,
@@ -51,7 +52,6 @@ pub struct Header {
     user: u32,
     /// When a forwarded one came to this machine, [`since_boot`]. It lies in `si_value`.
     pub second: u64,
-    mark: u64,
 }
 
 impl Header {
@@ -63,12 +63,12 @@ impl Header {
 
     /// Whether it has this mark.
     pub fn is(&self, mark: Mark) -> bool {
-        self.mark == mark as u64
+        self.mark == mark as c_int
     }
 
     /// Replaces its mark.
     pub fn set(&mut self, mark: Mark) {
-        self.mark = mark as u64;
+        self.mark = mark as c_int;
     }
 }
 
@@ -101,6 +101,24 @@ pub fn is_ignored(signal: c_int) -> bool {
         libc::sigaction(signal, std::ptr::null(), &raw mut action) == 0
             && action.sa_sigaction == libc::SIG_IGN
     }
+}
+
+/// Takes a signal that is pending for this thread or its process.
+pub fn take_pending(signal: c_int) -> Option<libc::siginfo_t> {
+    let (set, no_time) = (1_u64 << (signal - 1), libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: all zeroes is valid information, and all three outlive the call.
+    unsafe {
+        let mut info = std::mem::zeroed();
+        let taken = libc::syscall(libc::SYS_rt_sigtimedwait, &set, &mut info, &no_time, size_of::<u64>());
+        (taken > 0).then_some(info)
+    }
+}
+
+/// Makes it pending for this process. A thread may send the kernel's own codes only to its own number.
+pub fn put_back(info: &libc::siginfo_t) {
+    let own = rustix::thread::gettid().as_raw_pid();
+    // SAFETY: the information is whole, and outlives the call.
+    unsafe { libc::syscall(libc::SYS_rt_sigqueueinfo, own, info.si_signo, info) };
 }
 
 impl UserSignal {

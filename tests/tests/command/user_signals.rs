@@ -3,6 +3,10 @@
 use crate::support::*;
 use lockclock_tests::{Running, Sandbox, Signal, eventually, signal};
 
+/// How each kind of job is started, and how many of its workers get a signal.
+const THREADS: (&str, usize) = ("-- ./warned", 1);
+const RANKS: (&str, usize) = ("--ranks 3 -- ./ranks", 3);
+
 /// Builds `./warned`, and the same as a program of ranks in `./ranks`.
 pub fn with_programs(sandbox: &Sandbox) {
     let ranks = sandbox.compile("tests/programs/warned.c", &["-DRANKS", "-llockclock"]);
@@ -29,10 +33,14 @@ pub fn warn_thrice(job: Running, receivers: usize, send: impl Fn(&str)) {
 
 /// `target` comes before the command's id in the arguments of `kill`.
 fn in_every_mode(machines: &str, argument: &str, target: &str) {
+    for_programs(&[THREADS, RANKS], machines, argument, target);
+}
+
+fn for_programs(programs: &[(&str, usize)], machines: &str, argument: &str, target: &str) {
     let sandbox = Sandbox::new();
     with_programs(&sandbox);
     for mode in ["stop", "continue", "restart"] {
-        for (program, receivers) in [("-- ./warned", 1), ("--ranks 3 -- ./ranks", 3)] {
+        for &(program, receivers) in programs {
             let options =
                 format!("{machines} --on-failure {mode} --failure-timeout 60s {program} {argument}");
             let job = remote_shell(&sandbox, &format!("exec setsid ./lockclock run {options}"));
@@ -57,6 +65,34 @@ fn those_for_every_process_come_once() {
 #[test]
 fn those_for_every_process_end_one_sigwait() {
     in_every_mode("", "sigwait", "-");
+}
+
+#[test]
+fn those_for_every_process_are_read_once_from_a_signalfd() {
+    in_every_mode("", "epoll", "-");
+    for way in ["read", "poll", "select"] {
+        for_programs(&[THREADS], "", way, "-");
+    }
+}
+
+#[test]
+fn a_duplicate_does_not_make_a_signalfd_readable() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/polled.c", &[]);
+    for (mode, way, is_direct_first) in
+        [("stop", "poll", true), ("restart", "poll", false), ("stop", "select", false)]
+    {
+        let job = sandbox.start(&format!("run --on-failure {mode} --failure-timeout 60s -- ./polled {way}"));
+        await_lines(&job, "\n", 1);
+        let main = eventually("main's id", || job.stderr().lines().find_map(|line| line.parse().ok()));
+        let [first, second] = if is_direct_first { [main, job.pid()] } else { [job.pid(), main] };
+        signal(first, Signal::USR1);
+        await_lines(&job, "warned\n", 1);
+        signal(second, Signal::USR1);
+        std::fs::write(sandbox.path("sent"), "").unwrap();
+        assert_eq!(job.finish().success(), "1 warnings\n");
+        std::fs::remove_file(sandbox.path("sent")).unwrap();
+    }
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Reads and writes of files and sockets, straight to and from shared memory.
 
-use super::Messages;
+use super::{IS_STAGED_BELOW, Messages, Stage, Use, fail};
+use crate::runtime::signalfd::{self, Readiness};
 use crate::{next, runtime, staged};
 use libc::{c_int, c_void, iovec, msghdr, off_t, sockaddr, socklen_t};
+use lockclock_protocol::job::Mode;
 
 staged! {
-    fn [read](fd: c_int, buffer: *mut c_void => Fills(count), count: usize) -> isize;
     fn [write](fd: c_int, buffer: *const c_void => Reads(count), count: usize) -> isize;
     fn [pread, pread64](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, at: off_t) -> isize;
     fn [pwrite, pwrite64](fd: c_int, buffer: *const c_void => Reads(count), count: usize, at: off_t) -> isize;
@@ -32,6 +33,35 @@ staged! {
         fd: c_int, buffer: *const c_void => Reads(count), count: usize, flags: c_int,
         to: *const sockaddr => Reads(length as usize), length: socklen_t,
     ) -> isize;
+}
+
+/// What a rank reads from a `signalfd` is filtered too. Its waits for descriptors are not seen.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn read(fd: c_int, buffer: *mut c_void, count: usize) -> isize {
+    let real = next!(fn read(c_int, *mut c_void, usize) -> isize);
+    // SAFETY: the caller owes libc a buffer of that length.
+    unsafe {
+        if IS_STAGED_BELOW.get() {
+            return real(fd, buffer, count);
+        }
+        let mut stage = Stage::default();
+        let lent = stage.lend(buffer.cast(), Use::Fills(count));
+        let mut result = real(fd, lent.cast(), count);
+        if result > 0
+            && runtime::joined()
+            && !runtime::inside()
+            && runtime::welcome().job.mode != Mode::Threads
+        {
+            let kept = signalfd::filter(
+                fd,
+                std::slice::from_raw_parts_mut(lent, result as usize),
+                Readiness::MayBeFalse,
+            );
+            result = kept.map_or_else(|error| fail(error.raw_os_error()) as isize, |kept| kept as isize);
+        }
+        stage.finish(result);
+        result
+    }
 }
 
 #[unsafe(no_mangle)]

@@ -43,6 +43,7 @@ mod own_time;
 pub mod pause;
 mod probe;
 mod prologue;
+pub mod signalfd;
 pub(crate) mod signals;
 mod site;
 mod space;

@@ -12,9 +12,9 @@ use libc::{c_int, siginfo_t};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::ancestry;
-use lockclock_sys::user_signal::{Header, Mark, PASSED};
+use lockclock_sys::user_signal::{self, Header, Mark, PASSED};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 /// Signals that come by the two routes further apart than this are two sendings.
 const PAIRING_SECONDS: i16 = 10;
@@ -25,6 +25,9 @@ const SENDERS: usize = 8;
 /// For each of the signals, packed [`Unpaired`]s. A handler can take no lock.
 static UNPAIRED: [[AtomicU64; SENDERS]; PASSED.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether an admitted one has been made pending again. A duplicate that has come just before has swallowed it, and stands for it.
+static IS_PUT_BACK: [AtomicBool; PASSED.len()] = [const { AtomicBool::new(false) }; _];
 
 /// One sender's signals that have come by one route alone.
 #[derive(Clone, Copy, Default)]
@@ -59,6 +62,27 @@ impl Unpaired {
 pub fn admit(info: &mut siginfo_t) -> bool {
     let header = Header::of(info);
     let Some(index) = PASSED.iter().position(|&it| it == header.number) else { return true };
+    IS_PUT_BACK[index].swap(false, Relaxed) | is_new(header, index)
+}
+
+/// Takes the signal if it is pending, and makes it pending again unless it is a duplicate. True if it has dropped one.
+pub fn drop_duplicate(signal: c_int) -> bool {
+    let Some(index) = PASSED.iter().position(|&it| it == signal && !is_diverted(signal)) else {
+        return false;
+    };
+    // Otherwise these calls would be trapped, and served as the program's.
+    super::privately(|| {
+        let Some(mut info) = user_signal::take_pending(signal) else { return false };
+        let is_admitted = admit(&mut info);
+        if is_admitted {
+            IS_PUT_BACK[index].store(true, Relaxed);
+            user_signal::put_back(&info);
+        }
+        !is_admitted
+    })
+}
+
+fn is_new(header: &mut Header, index: usize) -> bool {
     let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
     let is_direct = [libc::SI_USER, libc::SI_KERNEL].contains(&header.code) && !header.is(Mark::Admitted);
     if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() || is_diverted(header.number) {

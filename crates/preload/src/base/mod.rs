@@ -25,6 +25,7 @@ pub mod program;
 pub mod registrations;
 pub mod rights;
 pub mod signal_set;
+pub mod signalfd;
 pub mod signals;
 pub mod signature;
 pub mod single_thread;

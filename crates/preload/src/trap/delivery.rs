@@ -108,8 +108,13 @@ fn deliver(thread: WorkerId, sent: Sent) {
 pub(super) fn deliver_here((sent, disposition): (Sent, Disposition)) {
     disposition.adopt();
     runtime::handlers::expect_news();
+    if !is_read_here(sent.signal) {
+        return sent.deliver(Some(programs_thread()));
+    }
+    // The kernel would merge the signal with a pending duplicate, and both would be dropped.
+    runtime::user_signals::drop_duplicate(sent.signal);
     // A deputy may be the one to read the `signalfd`, and sees only what is pending for the whole process.
-    sent.deliver(if is_read_here(sent.signal) { None } else { Some(programs_thread()) });
+    sent.deliver(None);
 }
 
 /// To be told when a thread other than `main` makes a `signalfd`.

@@ -150,6 +150,7 @@ pub fn greet() {
 
 /// To be told before the program makes a `signalfd` for these signals. It would show only what is pending in this process.
 pub fn note_reader(signals: Signals) {
+    crate::base::signalfd::note_set(signals);
     if me() != MAIN {
         delivery::note_reader();
         runtime::privately(|| remote::locate(MAIN).inspect(|&main| send(main, &Note::Reads(signals))));

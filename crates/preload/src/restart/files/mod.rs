@@ -19,6 +19,7 @@ use super::{
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
+use crate::base::signalfd;
 use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use changes::{
@@ -50,13 +51,14 @@ impl SystemCall {
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
+        let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call)
+    needs_care(call) || is_walk(call) || looks::concerns(call) || signalfd::concerns(call)
 }
 
 fn is_walk(call: SystemCall) -> bool {
