@@ -140,7 +140,18 @@ pub fn note_stage(stage: Stage) {
     }
 }
 
-/// The same, unless that is known already.
+/// Says that a signal has killed a worker whose death ends the job. If it was sent here too, nobody is to wait long for that end,
+/// which a machine that has frozen would hold up.
+pub fn note_killed(signal: i32) {
+    thread::spawn(move || {
+        thread::sleep(PATIENCE);
+        if state().received.contains_key(&signal) {
+            interrupt(signal);
+        }
+    });
+}
+
+/// Says that the program has begun, unless more is known already.
 pub fn note_begun() {
     change(|state| {
         if state.stage == Stage::NotBegun {

@@ -70,7 +70,7 @@ impl Leftovers {
                 sender.stdin(socket).stdout(Stdio::piped()).stderr(Stdio::null());
                 leave(&mut sender).and_then(|it| it.stdout).into_iter().for_each(leave_to_show);
             } else {
-                leave(Command::new("cat").stdin(socket).stdout(place).stderr(Stdio::null()));
+                leave(outlasting("cat").stdin(socket).stdout(place).stderr(Stdio::null()));
             }
         }
     }
@@ -177,9 +177,14 @@ pub fn hold() -> anyhow::Result<u8> {
 }
 
 fn own_command(subcommand: &str) -> Command {
-    let mut command = Command::new("/proc/self/exe");
+    let mut command = outlasting("/proc/self/exe");
     command.arg0("lockclock").arg(subcommand);
-    // It outlives the job, so it has nobody to leave signals to.
+    command
+}
+
+/// A program that outlives the job, and so has nobody to leave signals to.
+fn outlasting(program: &str) -> Command {
+    let mut command = Command::new(program);
     let take_signals = || {
         lockclock_sys::user_signal::block_only(&[]);
         Ok(())

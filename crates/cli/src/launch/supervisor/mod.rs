@@ -23,7 +23,7 @@ use lockclock_node::sendings::Claim;
 use lockclock_protocol::job::{Death, Ending, Exit, Mode, OnFailure};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
-use lockclock_sys::user_signal::UserSignal;
+use lockclock_sys::user_signal::{ENDING, UserSignal};
 use signal_hook::consts::SIGKILL;
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -369,6 +369,13 @@ impl<'a> Supervisor<'a> {
                     self.ending.is_some() || died && self.setting.job.on_failure() == OnFailure::Stop;
                 if exit == Exit::Signal(SIGKILL) && is_too_late {
                     self.note_unflushed(slot, worker, exit);
+                }
+                if let Exit::Signal(signal) = exit
+                    && self.restarts.is_none()
+                    && self.is_fatal(worker)
+                    && ENDING.contains(&signal)
+                {
+                    signals::note_killed(signal);
                 }
                 if died {
                     self.handle_death(slot, worker, exit);
