@@ -18,9 +18,10 @@ static void take(int signal) { counts[signal]++, (void)!write(2, "asked\n", 6); 
 static void *serve(void *unused) {
     struct sigaction action = {.sa_handler = take, .sa_flags = flags};
     sigaction(SIGHUP, &action, NULL), sigaction(SIGINT, &action, NULL), sigaction(SIGTERM, &action, NULL);
-    sigaction(SIGUSR1, &action, NULL);
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = take}, NULL);
     fputs("ready\n", stderr);
     while (access("stop", F_OK)) usleep(10000);
+    usleep(200000);    /* for a duplicate to show */
     return unused;
 }
 

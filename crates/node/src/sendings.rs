@@ -51,7 +51,10 @@ impl Sendings {
         self.own.retain(|(it, _)| it.signal.number != claim.signal.number);
         self.own.push((claim, now));
         self.next = Some(now);
-        self.add(me, claim, now).is_passed_on |= claim.is_decisive;
+        let sending = self.add(me, claim, now);
+        sending.is_passed_on |= claim.is_decisive;
+        // Its sender may have signalled the workers here too, and they know a duplicate by that.
+        sending.signal = claim.signal;
     }
 
     /// Takes the claim that has this `name` on its own machine.

@@ -110,8 +110,13 @@ fn one_for_every_machine_comes_once() {
     for (mode, (program, receivers)) in MODES.into_iter().flat_map(|mode| PROGRAMS.map(|it| (mode, it))) {
         let jobs =
             start_apart(&sandbox, &hosts, &format!("--failure-timeout 60s --on-failure {mode} {program}"));
-        let targets = jobs.iter().map(|job| format!("{} ", job.pid())).collect::<String>();
-        let output = ask(&sandbox, jobs, receivers, &["TERM"], |it| kill(&sandbox, it, &targets));
+        // Each machine has a sender of its own, and `main`'s is the last.
+        let groups = Vec::from_iter(jobs.iter().rev().map(|job| job.pid()));
+        let send = |name: &str| {
+            let commands = groups.iter().map(|group| format!("(kill -{name} -- -{group}); "));
+            sandbox.shell(&commands.collect::<String>()).finish().success();
+        };
+        let output = ask(&sandbox, jobs, receivers, &["TERM"], send);
         assert_eq!(output, "0 0 1\n".repeat(receivers), "{mode} {program}");
     }
 }
