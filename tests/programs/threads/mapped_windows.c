@@ -116,6 +116,13 @@ int main(int argc, char **argv) {
         dismiss(helper);
         printf("%d\n", *counter);
     } else if (is("untold")) {
+        /* To open a pipe for reading is no sign. */
+        volatile char *counter = map(PAGE, WRITABLE, MAP_SHARED, 0);
+        CHECK(system("rm -f gate; mkfifo gate") == 0);
+        FILE *child = popen(": > gate; printf b 1<>data", "r");
+        CHECK(child && (*counter = 'a') && open("gate", O_RDONLY) >= 0 && fgetc(child) == EOF && pclose(child) == 0);
+        printf("%c\n", *counter);
+    } else if (is("cued")) {
         volatile char *counter = map(PAGE, WRITABLE, MAP_SHARED, 0);
         FILE *child = popen("until [ -d stored ]; do sleep 0.01; done; printf b 1<>data; mkdir written", "r");
         CHECK(child && (*counter = 'a'));

@@ -95,6 +95,11 @@ fn a_child_that_begins_late_to_share_a_mapping_is_kept_in_step_or_stops_the_job(
 }
 
 #[test]
+fn a_child_and_the_program_take_turns_by_the_names_of_files() {
+    Program::new("mapped_windows.c").agrees("", &["cued"]);
+}
+
+#[test]
 fn a_mapped_byte_that_a_child_has_changed_too_with_nothing_to_order_them_stops_the_job() {
     let ((output, _), complaints) = Program::new("mapped_windows.c").observe("./lockclock run --", "untold");
     assert!(output == "status 70\n" && complaints.contains("both changed byte 0"), "{output} {complaints}");

@@ -64,9 +64,20 @@ pub fn apply() -> bool {
 
 /// To be called before the program gives a sign. It may be in the middle of a function on a stream.
 pub fn before_giving() {
-    if apply() {
-        IS_OWED.set(!pass(|window| _ = window.locked(|it| it.has_stores()) && window.give_all_stores()));
+    if !apply() {
+        return;
     }
+    let may_have_children = (neighbours().may_have_children)();
+    let write_back = |window: &mut Window| {
+        if window.locked(|it| it.has_stores()) {
+            if may_have_children {
+                // This stops the job if a child has changed the same byte, which may have been later.
+                window.catch_up_with_others();
+            }
+            window.give_all_stores();
+        }
+    };
+    IS_OWED.set(!pass(write_back));
 }
 
 /// To be called before it waits, perhaps for the answer to one.

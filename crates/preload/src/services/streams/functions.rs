@@ -171,6 +171,7 @@ pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_in
 }
 
 fn apply(stream: *mut FILE, operation: Operation) -> c_int {
+    (neighbours().before_sign)();
     visit(stream, operation).map_or_else(fail, |result| result as c_int)
 }
 

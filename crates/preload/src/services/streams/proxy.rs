@@ -248,11 +248,6 @@ impl Proxy {
 
     fn exchange(&mut self, written: &[u8], operation: Operation) -> (Report, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
-        if !written.is_empty()
-            || matches!(operation, Operation::Flush | Operation::Close | Operation::ClosePipe)
-        {
-            (neighbours().before_sign)();
-        }
         if self.real.is_output && !reads {
             (neighbours().flush_output)();
         }
@@ -343,6 +338,7 @@ unsafe extern "C" fn read(stream: usize, buffer: *mut u8, _: usize) -> isize {
 unsafe extern "C" fn write(stream: usize, bytes: *const u8, count: usize) -> isize {
     // SAFETY: libc passes that many bytes.
     let bytes = unsafe { std::slice::from_raw_parts(bytes, count) };
+    (neighbours().before_sign)();
     let (taken, result) = with(stream, |proxy| proxy.write(bytes));
     if let Err(error) = result {
         fail(error);
