@@ -192,8 +192,9 @@ int main(int argc, char **argv) {
         CHECK(munmap(mapping, SIZE) == 0);
     } else if (!strcmp(argv[1], "out-of-reach")) {
         finish(start(map_and_store, NULL));
+        CHECK(rename("mapped.bin", "renamed.bin") == 0 && open_fresh() >= 0);
         mapping[SLICE] = 'M';
-        CHECK(rename("mapped.bin", "renamed.bin") == 0 && open_fresh() >= 0 && munmap(mapping, SIZE) == 0);
+        CHECK(munmap(mapping, SIZE) == 0);
     } else if (!strcmp(argv[1], "death")) {
         mapping = map(file, WRITABLE);
         CHECK(pthread_join(start(sync_and_die_in_section, NULL), NULL) == EOWNERDEAD);

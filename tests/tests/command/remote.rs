@@ -188,7 +188,7 @@ fn a_warden_that_is_slow_to_exit_spares_the_last_child() {
     fs::write(sandbox.path("slowly"), slowly).unwrap();
     let run =
         format!("./lockclock run {REMOTE} --on-failure restart --failure-timeout 60s -- ./leaver quiet");
-    remote_shell(&sandbox, &format!("chmod +x slowly; LOGIN_SHELL=./slowly {run}")).finish().success();
+    remote_shell(&sandbox, &format!("install slowly shell; LOGIN_SHELL=./shell {run}")).finish().success();
     eventually("the wardens to exit", || fs::read(sandbox.path("gone")).ok().filter(|it| it.len() == 3));
     sandbox.shell("kill -0 $(cat child) && touch go").finish().success();
     eventually("the child's work", || sandbox.path("done").exists().then_some(()));
