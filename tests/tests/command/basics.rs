@@ -85,7 +85,7 @@ fn however_the_launcher_ends_nothing_is_left() {
         let sandbox = Sandbox::new();
         let mut command = sandbox.lockclock(&format!("run --name {} --ranks 4 -- sh -c", sandbox.job_name()));
         let job = Running::start(
-            command.arg("(trap '' INT TERM; sleep 1000); true").env("TMPDIR", sandbox.path("")),
+            command.arg("(trap '' INT TERM; sleep 1000) & wait").env("TMPDIR", sandbox.path("")),
         );
         signal(node_pid(&await_workers(&sandbox, 4), 1), Signal::STOP);
         signal(job.pid(), end);
