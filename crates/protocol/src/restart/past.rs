@@ -6,8 +6,13 @@
 //! A thing that a worker [polls](super::Record::Polled) is never owed, since the number of its looks depends on timing. It is shown as
 //! it was when the next owed look was made, so that the program takes its old way there.
 //!
-//! Why it is safe. Each answer was once true, and the moment that is shown only moves forward. No checkpoint is taken while a look is
-//! owed, so none is forgotten. If one is not made again in time, the present is shown, and making it after that stops the job.
+//! Why it is safe. The present is always right: a native run that was paused would find it. An old answer was once true, and the
+//! moment that is shown only moves forward. But a lock or a claim is there to keep an answer true, and others may have had it since.
+//! So the past ends for the whole job before it looks at a changed thing while it may have a [`Stake`], and before it starts a child,
+//! which sees the present. A job that had a lock at a checkpoint is shown no past at all.
+//!
+//! No checkpoint is taken while a look is owed, so none is forgotten. If one is not made again in time, the present is shown, and
+//! making it after that stops the job.
 
 use super::{Place, Record, Seen, UndoLog};
 use serde::{Deserialize, Serialize};
@@ -20,6 +25,8 @@ use std::time::{Duration, SystemTime};
 /// The job may take so many times as long as it did to come to its last owed look, and so much more.
 const SLOWDOWN: u32 = 4;
 const GRACE: Duration = Duration::from_secs(60);
+/// The log must have each of the last so many looks at a thing before it is answered.
+const LAST_TURNS: usize = 1024;
 
 /// What a call asks about a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,8 +72,19 @@ pub struct Look {
     pub times: u32,
     /// Where and when the first was made.
     pub seen: Seen,
-    /// How long the job had run by then, since it had last stood still.
+    /// How long the job had run by then, since its last whole checkpoint or longer.
     pub age: Duration,
+}
+
+/// What a worker is about to try for, by which programs keep each other out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stake {
+    /// To make this name, which only the first to try can do.
+    Make(OsString),
+    /// To remove it. That gives up the job's own claim, or else is one.
+    Remove(OsString),
+    /// A lock, or another whose end is not followed.
+    Lasting,
 }
 
 /// How an old answer differs from the present.
@@ -85,6 +103,8 @@ pub enum View {
     Present,
     /// This answer, as far as it differs.
     Past(Answer, Difference),
+    /// The same, but the job may have a claim, so the log must first have a [`Stake::Lasting`].
+    Claimed,
     /// Neither: the look is owed, but the job has been shown the present meanwhile.
     Overdue,
 }
@@ -97,6 +117,10 @@ struct Subject {
     /// For each that is to be made again, its index there.
     turns: Vec<usize>,
     repeated: usize,
+    /// From this turn on, all have one answer.
+    first_steady: usize,
+    /// So many of those may have been made here, and not be in the log.
+    unlogged: usize,
     /// After this moment the job had changed it, and had found there what going back has restored.
     until: Option<SystemTime>,
     /// If it is on this machine's own disks, those. Other machines' namesakes do not count.
@@ -107,12 +131,16 @@ struct Subject {
 #[derive(Default)]
 pub struct Past {
     subjects: BTreeMap<(PathBuf, Question), Subject>,
+    /// Whether the log had any look, so that other machines may have subjects.
+    has_looked: bool,
     /// How many of the log's records have been taken in.
     position: usize,
     /// The latest moment that has been shown.
     shown: Option<SystemTime>,
     /// The names that the job has changed since it went back.
     changed: BTreeSet<PathBuf>,
+    /// Those that it has tried to claim since, and has not removed.
+    claims: BTreeSet<OsString>,
     patience: Duration,
     deadline: Option<Duration>,
     is_overdue: bool,
@@ -144,8 +172,10 @@ impl Subject {
             Vec::from_iter(looks.flat_map(|(index, it)| std::iter::repeat_n(index, it.0.times as usize)))
         };
         let turns = (0..runs.len()).map(turns_of).max_by_key(Vec::len)?;
+        let changes = |pair: &[usize]| all[pair[0]].0.answer != all[pair[1]].0.answer;
+        let first_steady = turns.windows(2).rposition(changes).map_or(0, |it| it + 1);
         let history = all.into_iter().map(|(look, difference, _)| (look.clone(), difference)).collect();
-        Some(Self { history, turns, repeated: 0, until: None, disks })
+        Some(Self { history, turns, first_steady, disks, ..Self::default() })
     }
 
     fn turn(&self, number: usize) -> Option<&Look> {
@@ -183,9 +213,11 @@ impl Past {
                 }
                 Record::PutBack => (run, changed) = (run + 1, BTreeSet::new()),
                 Record::Failed => all.clear(),
+                Record::Held(_) => return Self::default(),
                 _ => {}
             }
         }
+        let has_looked = !all.is_empty();
         let subjects = BTreeMap::from_iter(all.into_iter().filter_map(|((path, question), runs)| {
             let subject = Subject::of(runs.into_values().collect(), disks)?;
             let until =
@@ -194,7 +226,7 @@ impl Past {
         }));
         let ages = subjects.values().filter_map(|it| Some(it.turn(it.turns.len().checked_sub(1)?)?.age));
         let patience = ages.max().unwrap_or_default() * SLOWDOWN + GRACE;
-        Self { subjects, position: log.records().count(), patience, ..Self::default() }
+        Self { subjects, has_looked, position: log.records().count(), patience, ..Self::default() }
     }
 
     /// Whether only the present is shown from now on.
@@ -202,9 +234,22 @@ impl Past {
         self.subjects.is_empty()
     }
 
+    /// Whether any machine may have had a past to show in this incarnation.
+    pub fn may_be_anywhere(&self) -> bool {
+        self.has_looked
+    }
+
     /// Whether anything but the present may be shown for this.
     pub fn concerns(&self, path: &Path, question: Question) -> bool {
         self.subjects.contains_key(&(path.into(), question))
+    }
+
+    /// Whether the next look at this may be logged later, since many more are to find the same.
+    pub fn may_log_later(&mut self, path: &Path, question: Question) -> bool {
+        let Some(it) = self.subjects.get_mut(&(path.into(), question)) else { return true };
+        let may = it.repeated >= it.first_steady && it.repeated + it.unlogged + LAST_TURNS < it.turns.len();
+        it.unlogged = if may { it.unlogged + 1 } else { 0 };
+        may
     }
 
     /// A name at which the job must look again before a checkpoint is taken.
@@ -217,7 +262,9 @@ impl Past {
     pub fn view(&mut self, log: &UndoLog, now: Duration, path: &Path, question: Question) -> View {
         self.follow(log, now);
         let Some(subject) = self.subjects.get(&(path.into(), question)) else { return View::Present };
-        if self.is_overdue {
+        if !self.claims.is_empty() {
+            return View::Claimed;
+        } else if self.is_overdue {
             return View::Overdue;
         }
         let next = || self.subjects.values().filter_map(Subject::owed).map(|it| it.seen.time).min();
@@ -239,12 +286,16 @@ impl Past {
 
     /// Takes in what the job has done since. The log only grows meanwhile, since no checkpoint is taken.
     fn follow(&mut self, log: &UndoLog, now: Duration) {
-        if self.is_overdue || self.is_over() {
+        if self.is_over() {
             return;
         }
         for record in log.records().skip(self.position) {
             self.position += 1;
             match record {
+                Record::Contending(Stake::Make(name)) => _ = self.claims.insert(name.clone()),
+                Record::Contending(Stake::Remove(name)) if self.claims.remove(name) => {}
+                Record::Contending(_) | Record::Spawned(..) => return self.subjects.clear(),
+                _ if self.is_overdue => {}
                 Record::Looked(look) => self.repeat(&look.place, look.question, look.times as usize),
                 Record::Polled(place, question) => self.repeat(place, *question, usize::MAX),
                 Record::Name(Place { path, .. }, _) | Record::Filled(path) => {
@@ -252,6 +303,9 @@ impl Past {
                 }
                 _ => {}
             }
+        }
+        if self.is_overdue {
+            return;
         }
         self.is_overdue = now > *self.deadline.get_or_insert(now + self.patience);
         self.subjects.retain(|(_, question), it| {
@@ -362,6 +416,44 @@ mod tests {
         [("a", 1), ("a", 2), ("b", 3)].into_iter().for_each(|it| job.sees(it.0, it.1));
         job.goes_back();
         assert_eq!(["b", "a"].map(|name| job.looks(name).unwrap()), [3, 2]);
+    }
+
+    #[test]
+    fn the_past_ends_before_the_job_contends_with_others_or_starts_a_child() {
+        let stakes = [Stake::Lasting, Stake::Remove("token".into())].map(Record::Contending);
+        for record in stakes.into_iter().chain([Record::Spawned((0, 1), SystemTime::UNIX_EPOCH)]) {
+            let mut job = Job::default();
+            ["a", "b"].into_iter().for_each(|name| job.sees(name, 1));
+            job.goes_back();
+            assert_eq!(job.looks("a"), Some(1));
+            job.add(record);
+            assert_eq!(job.looks("b"), Some(9));
+            assert!(job.past.is_over());
+        }
+    }
+
+    #[test]
+    fn it_goes_on_once_the_job_has_given_its_claim_up() {
+        let mut job = Job::default();
+        job.sees("a", 1);
+        job.goes_back();
+        job.add(Record::Contending(Stake::Make("claim".into())));
+        assert_eq!(job.past.view(&job.log, job.now, "a".as_ref(), Question::Target), View::Claimed);
+        job.add(Record::Contending(Stake::Remove("claim".into())));
+        assert_eq!(job.looks("a"), Some(1));
+    }
+
+    #[test]
+    fn only_looks_that_cannot_be_the_last_of_their_answer_are_logged_later() {
+        let mut job = Job::default();
+        job.sees("a", 1);
+        (0..LAST_TURNS + 2).for_each(|_| job.sees("a", 2));
+        job.goes_back();
+        let may = |job: &mut Job| job.past.may_log_later("a".as_ref(), Question::Target);
+        assert!(!may(&mut job));
+        assert_eq!(job.looks("a"), Some(1));
+        assert!(job.past.owed(&job.log, job.now).is_some());
+        assert_eq!([(); 3].map(|()| may(&mut job)), [true, true, false]);
     }
 
     #[test]
