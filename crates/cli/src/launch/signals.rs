@@ -8,12 +8,14 @@
 //! - It is a second Ctrl-C, or SIGQUIT.
 
 use super::event::Interrupted;
-use super::nodes::console::is_full;
 use lockclock_sys::user_signal::{self, DELAY, UserSignal, is_ignored};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::low_level::emulate_default_handler;
 use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -84,6 +86,13 @@ fn comes_true(patience: Duration, holds: impl Fn(&State) -> bool) -> bool {
         .expect("a panic aborts")
         .1
         .timed_out()
+}
+
+/// Whether a write to standard output or standard error would wait for its reader.
+pub fn is_full() -> bool {
+    [io::stdout().as_fd(), io::stderr().as_fd()]
+        .iter()
+        .any(|stream| poll(&mut [PollFd::new(stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
 }
 
 /// If `SIGCHLD` were left ignored, the kernel would reap nodes and workers, and nobody would learn how they ended.

@@ -233,7 +233,7 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
     action
 }
 
-pub(super) fn is_diverted(signal: c_int) -> bool {
+fn is_diverted(signal: c_int) -> bool {
     signal == libc::SIGTERM && DIVERSION.get().is_some()
 }
 
@@ -338,6 +338,7 @@ pub fn take_handled() -> u64 {
 /// Has `divert` see each SIGTERM before the program's handler, which is not called if that gives true.
 pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
     DIVERSION.get_or_init(|| divert);
+    user_signals::leave_sigterm_alone();
     replace_action(libc::SIGTERM, Some(action_of(libc::SIGTERM)));
 }
 

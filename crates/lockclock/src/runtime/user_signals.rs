@@ -6,7 +6,6 @@
 //! Why it is safe. `main` and ranks drop a signal only against one that they have admitted from the same sender by the other
 //! route. Signals that all take one route are never dropped.
 
-use super::signals::is_diverted;
 use super::state::{is_child_of_vfork, joined};
 use libc::{c_int, siginfo_t};
 use lockclock_protocol::WorkerId;
@@ -24,6 +23,7 @@ const SENDERS: usize = 8;
 
 /// For each of the signals, packed [`Unpaired`]s. A handler can take no lock.
 static UNPAIRED: [[AtomicU64; SENDERS]; PASSED.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
+static PAIRS_SIGTERM: AtomicBool = AtomicBool::new(true);
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether an admitted one has been made pending again. A duplicate that has come just before has swallowed it, and stands for it.
@@ -57,17 +57,26 @@ impl Unpaired {
     }
 }
 
+/// Says that SIGTERM asks for a last checkpoint, whichever process it is sent to. The command does not pass it on then.
+pub(super) fn leave_sigterm_alone() {
+    PAIRS_SIGTERM.store(false, Relaxed);
+}
+
+fn index_of(signal: c_int) -> Option<usize> {
+    PASSED.iter().position(|&it| it == signal && (it != libc::SIGTERM || PAIRS_SIGTERM.load(Relaxed)))
+}
+
 /// Whether the program is to get a signal that this process has taken from the kernel. If so, it then looks as if `kill` had
 /// sent it here, and is admitted wherever it is sent on.
 pub fn admit(info: &mut siginfo_t) -> bool {
     let header = Header::of(info);
-    let Some(index) = PASSED.iter().position(|&it| it == header.number) else { return true };
+    let Some(index) = index_of(header.number) else { return true };
     IS_PUT_BACK[index].swap(false, Relaxed) | is_new(header, index)
 }
 
 /// Takes the signal if it is pending, and makes it pending again unless it is a duplicate. True if it has dropped one.
 pub fn drop_duplicate(signal: c_int) -> bool {
-    let Some(index) = PASSED.iter().position(|&it| it == signal && !is_diverted(signal)) else {
+    let Some(index) = index_of(signal) else {
         return false;
     };
     // Otherwise these calls would be trapped, and served as the program's.
@@ -85,7 +94,7 @@ pub fn drop_duplicate(signal: c_int) -> bool {
 fn is_new(header: &mut Header, index: usize) -> bool {
     let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
     let is_direct = [libc::SI_USER, libc::SI_KERNEL].contains(&header.code) && !header.is(Mark::Admitted);
-    if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() || is_diverted(header.number) {
+    if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {
         return true;
     }
     if is_forwarded {

@@ -17,13 +17,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-/// Whether a write to standard output or standard error would wait for its reader.
-pub fn is_full() -> bool {
-    [io::stdout().as_fd(), io::stderr().as_fd()]
-        .iter()
-        .any(|stream| poll(&mut [PollFd::new(stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
-}
-
 /// Writes to standard output, and tells whether it could. A failure is explained, unless the reader has merely left.
 pub fn write_output(bytes: &[u8]) -> bool {
     // The standard library would write an unfinished line by itself, which takes a second place in a pipe.

@@ -7,9 +7,7 @@ use super::streams::{Down, Streams, Up, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{
-    Cut, is_full, outlives_reader, sync_output, write_output, write_output_in_steps,
-};
+use crate::launch::nodes::console::{Cut, outlives_reader, sync_output, write_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::{self, Farewell};
 use crate::launch::nodes::local::{end_all_that_can_die, raise_descriptor_limit};
 use crate::launch::nodes::relay::GREETING;
@@ -143,7 +141,7 @@ fn forward_sigterm(events: Sender<Event>) -> io::Result<()> {
 fn interrupt(events: &Sender<Event>, signal: i32) {
     let _ = events.send(Event::Signal(signal));
     thread::sleep(signals::PATIENCE);
-    while !is_full() {
+    while !signals::is_full() {
         thread::sleep(signals::PATIENCE);
     }
 }
