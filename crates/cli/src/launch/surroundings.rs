@@ -3,6 +3,7 @@
 use crate::terminal::say;
 use anyhow::Context;
 use lockclock_sys::process::Attributes;
+use lockclock_sys::user_signal::{PASSED, is_ignored};
 use serde::{Deserialize, Serialize};
 use std::env;
 use std::ffi::OsString;
@@ -13,6 +14,8 @@ pub struct Surroundings {
     directory: OsString,
     environment: Vec<(OsString, OsString)>,
     attributes: Attributes,
+    /// Those of the signals that are passed on which the head ignores, as under `nohup`.
+    ignored: Vec<i32>,
 }
 
 impl Surroundings {
@@ -22,6 +25,7 @@ impl Surroundings {
             directory: env::current_dir().context("the working directory is gone")?.into(),
             environment,
             attributes: Attributes::own(),
+            ignored: PASSED.into_iter().filter(|&signal| is_ignored(signal)).collect(),
         })
     }
 
@@ -31,6 +35,8 @@ impl Surroundings {
             let directory = self.directory.display();
             format!("the working directory must exist on every machine, and {directory} does not")
         })?;
+        // SAFETY: that disposition runs no code.
+        self.ignored.iter().for_each(|&signal| _ = unsafe { libc::signal(signal, libc::SIG_IGN) });
         if !self.attributes.adopt().context("cannot set `ulimit -s` and `ulimit -c`")? {
             say("a machine's hard limit on the stack is below your `ulimit -s`, and holds there");
         }

@@ -21,6 +21,7 @@ use super::{
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
+use crate::base::signalfd;
 use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use changes::{
@@ -54,13 +55,18 @@ impl SystemCall {
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         let make = |call| if aliases::concerns(call) { aliases::make(call, make) } else { make(call) };
+        let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call) || aliases::concerns(call)
+    needs_care(call)
+        || is_walk(call)
+        || looks::concerns(call)
+        || signalfd::concerns(call)
+        || aliases::concerns(call)
 }
 
 fn is_walk(call: SystemCall) -> bool {

@@ -2,7 +2,7 @@
 
 use super::proxy::{self, is_foreign};
 use super::visit::{Operation, open};
-use super::{AT_END, FAILED, fields, retired, standard_input};
+use super::{AT_END, FAILED, buffers, fields, retired, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::neighbours;
@@ -144,8 +144,8 @@ pub fn gathering(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
 }
 
 /// `setvbuf` of a foreign stream.
-pub fn set_buffering(stream: *mut FILE, mode: c_int) -> c_int {
-    apply(stream, Operation::Buffer(mode))
+pub fn set_buffering(stream: *mut FILE, mode: c_int, size: Option<usize>) -> c_int {
+    apply(stream, Operation::Buffer(mode, size))
 }
 
 /// `fread` of a foreign stream, in bytes.
@@ -171,6 +171,7 @@ pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_in
 }
 
 fn apply(stream: *mut FILE, operation: Operation) -> c_int {
+    (neighbours().before_sign)();
     visit(stream, operation).map_or_else(fail, |result| result as c_int)
 }
 
@@ -179,7 +180,7 @@ pub fn close(stream: *mut FILE, is_pipe: bool, close_own: impl FnOnce() -> c_int
     let operation = if is_pipe { Operation::ClosePipe } else { Operation::Close };
     if !is_foreign(stream) {
         pages::unlist(stream.addr());
-        return close_own();
+        return buffers::closing(stream, close_own);
     }
     runtime::holding_handlers(|| {
         let result = apply(stream, operation);
@@ -224,6 +225,7 @@ pub fn flush(stream: *mut FILE, flush_own: impl FnOnce() -> c_int) -> c_int {
         retired::flush_own(|_, error| result = Err(error));
         result
     };
+    (neighbours().before_sign)();
     let others = descriptors::owners().into_iter().filter(|&owner| owner != me());
     // A process that is gone has closed its streams, or else its death is the program's news.
     let flush_in = |owner| {
