@@ -99,7 +99,7 @@ pub enum FromWorker {
     Inquiry(Inquiry),
     /// Not answered: it has looked at the present, and has found this or nothing.
     Found(Inquiry, Option<Measure>),
-    /// It is about to try for a file's lock, or to take or free a name. Answered by [`ToWorker::Show`], with the present.
+    /// It contends for a file's lock, or for a name. Answered by [`ToWorker::Show`], with the present.
     Contending(Contest),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
@@ -320,10 +320,12 @@ pub enum Manner {
 /// A call by which programs keep each other out.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Contest {
-    /// It makes this absolute name, unless that is taken.
-    Make(OsString),
-    /// It removes that.
-    Remove(OsString),
+    /// It has made this absolute name, which was free.
+    Made(OsString),
+    /// It has found that taken.
+    Refused(OsString),
+    /// It has removed that.
+    Removed(OsString),
     /// Any other.
     Lasting,
 }

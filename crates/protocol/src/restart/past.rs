@@ -9,7 +9,7 @@
 //! Why it is safe. The present is always right: a native run that was paused would find it. An old answer was once true, and the
 //! moment that is shown only moves forward. But a lock or a claim is there to keep an answer true, and others may have had it since.
 //! So the past ends for the whole job before it looks at a changed thing while it may have a [`Stake`], and before it starts a child,
-//! which sees the present. A job that had a lock at a checkpoint is shown no past at all.
+//! which sees the present. So it does once a claim ends otherwise than before. A job that had a lock at a checkpoint is shown no past at all.
 //!
 //! No checkpoint is taken while a look is owed, so none is forgotten. If one is not made again in time, the present is shown, and
 //! making it after that stops the job.
@@ -76,13 +76,15 @@ pub struct Look {
     pub age: Duration,
 }
 
-/// What a worker is about to try for, by which programs keep each other out.
+/// What a worker has done, by which programs keep each other out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stake {
-    /// To make this name, which only the first to try can do.
-    Make(OsString),
-    /// To remove it. That gives up the job's own claim, or else is one.
-    Remove(OsString),
+    /// It has made this name, which only the first to try can do.
+    Made(OsString),
+    /// It has found that taken.
+    Refused(OsString),
+    /// It has removed that, which gives up the job's own claim, or else is one.
+    Removed(OsString),
     /// A lock, or another whose end is not followed.
     Lasting,
 }
@@ -139,8 +141,10 @@ pub struct Past {
     shown: Option<SystemTime>,
     /// The names that the job has changed since it went back.
     changed: BTreeSet<PathBuf>,
-    /// Those that it has tried to claim since, and has not removed.
+    /// Those that it has claimed since, and has not removed.
     claims: BTreeSet<OsString>,
+    /// Those that it had found taken before. A claim that ends otherwise now has shown it the present.
+    taken: BTreeSet<OsString>,
     patience: Duration,
     deadline: Option<Duration>,
     is_overdue: bool,
@@ -197,10 +201,14 @@ impl Past {
     ) -> Self {
         let (mut all, mut run) = (BTreeMap::<_, BTreeMap<_, Run>>::new(), 0);
         let (mut changed, mut ends, mut latest) = (BTreeSet::new(), BTreeMap::new(), SystemTime::UNIX_EPOCH);
+        let mut taken = BTreeSet::new();
         for record in log.records() {
             match record {
                 Record::Looked(look) => {
                     latest = latest.max(look.seen.time);
+                    if look.question == Question::Name && look.answer != Answer::Missing {
+                        taken.insert(look.place.path.clone());
+                    }
                     let runs = all.entry((look.place.path(), look.question)).or_default();
                     runs.entry(run).or_default().looks.push((look, compare(look, &changed)));
                 }
@@ -226,7 +234,7 @@ impl Past {
         }));
         let ages = subjects.values().filter_map(|it| Some(it.turn(it.turns.len().checked_sub(1)?)?.age));
         let patience = ages.max().unwrap_or_default() * SLOWDOWN + GRACE;
-        Self { subjects, has_looked, position: log.records().count(), patience, ..Self::default() }
+        Self { subjects, has_looked, taken, position: log.records().count(), patience, ..Self::default() }
     }
 
     /// Whether only the present is shown from now on.
@@ -292,8 +300,12 @@ impl Past {
         for record in log.records().skip(self.position) {
             self.position += 1;
             match record {
-                Record::Contending(Stake::Make(name)) => _ = self.claims.insert(name.clone()),
-                Record::Contending(Stake::Remove(name)) if self.claims.remove(name) => {}
+                Record::Contending(Stake::Made(name)) if !self.taken.contains(name) => {
+                    _ = self.claims.insert(name.clone())
+                }
+                Record::Contending(Stake::Refused(name))
+                    if self.taken.contains(name) || self.claims.contains(name) => {}
+                Record::Contending(Stake::Removed(name)) if self.claims.remove(name) => {}
                 Record::Contending(_) | Record::Spawned(..) => return self.subjects.clear(),
                 _ if self.is_overdue => {}
                 Record::Looked(look) => self.repeat(&look.place, look.question, look.times as usize),
@@ -420,7 +432,8 @@ mod tests {
 
     #[test]
     fn the_past_ends_before_the_job_contends_with_others_or_starts_a_child() {
-        let stakes = [Stake::Lasting, Stake::Remove("token".into())].map(Record::Contending);
+        let stakes = [Stake::Lasting, Stake::Refused("claim".into()), Stake::Removed("token".into())]
+            .map(Record::Contending);
         for record in stakes.into_iter().chain([Record::Spawned((0, 1), SystemTime::UNIX_EPOCH)]) {
             let mut job = Job::default();
             ["a", "b"].into_iter().for_each(|name| job.sees(name, 1));
@@ -437,9 +450,9 @@ mod tests {
         let mut job = Job::default();
         job.sees("a", 1);
         job.goes_back();
-        job.add(Record::Contending(Stake::Make("claim".into())));
+        job.add(Record::Contending(Stake::Made("claim".into())));
         assert_eq!(job.past.view(&job.log, job.now, "a".as_ref(), Question::Target), View::Claimed);
-        job.add(Record::Contending(Stake::Remove("claim".into())));
+        job.add(Record::Contending(Stake::Removed("claim".into())));
         assert_eq!(job.looks("a"), Some(1));
     }
 

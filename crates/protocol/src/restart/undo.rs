@@ -216,7 +216,7 @@ pub enum Record {
     Looked(Box<Look>),
     /// A worker keeps asking this, and so waits for the answer to change.
     Polled(Place, Question),
-    /// A worker is about to try for a file's lock, or to take or free a name, as other programs may.
+    /// A worker contends with other programs for a file's lock, or for a name.
     Contending(super::Stake),
     /// The program has failed by itself. Its user may mend what it has looked at, and resume it.
     Failed,

@@ -78,8 +78,9 @@ pub fn note_stake(term: &Term, contest: Contest) -> Result<Showing, Over> {
         return Ok(Showing::Present { is_for_good: true });
     }
     let stake = match contest {
-        Contest::Make(name) if has_past => Stake::Make(name),
-        Contest::Remove(name) if has_past => Stake::Remove(name),
+        Contest::Made(name) if has_past => Stake::Made(name),
+        Contest::Refused(name) if has_past => Stake::Refused(name),
+        Contest::Removed(name) if has_past => Stake::Removed(name),
         _ => Stake::Lasting,
     };
     let is_for_good = stake == Stake::Lasting;

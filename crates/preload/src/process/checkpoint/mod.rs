@@ -182,6 +182,7 @@ fn prepare() {
         drop(ask_control(&FromWorker::Running(signals::own_thread())));
         files::process_id::adopt();
         files::tell_of_readers();
+        files::tell_of_waits();
         if is_rank() {
             threads::release();
         } else {

@@ -76,7 +76,10 @@ fn inquiry_of(call: SystemCall) -> Option<Inquiry> {
     if name.to_bytes().ends_with(b"/") && manner == Manner::NoFollow {
         return None;
     }
-    let path = absolute(call, index, name)?;
+    inquiry_about(absolute(call, index, name)?, manner)
+}
+
+fn inquiry_about(path: PathBuf, manner: Manner) -> Option<Inquiry> {
     let time = SystemTime::UNIX_EPOCH + Duration::try_from(clock_gettime(ClockId::Realtime)).ok()?;
     let waits = (!IS_KEPT_WAITING.get()).then(|| WAITS.get());
     (path.is_absolute() && !warden::is_systems(&path)).then(|| Inquiry {
@@ -110,7 +113,10 @@ pub(super) fn make(
             Some(Showing::Thing(Some(measure))) => (show(call, index, measure), false),
             _ => (real(call), true),
         };
-        runtime::privately(|| inquiry.filter(|_| is_present).map(|inquiry| report(call, inquiry, result)));
+        let is_there = result != Err(Errno::NOENT);
+        // A rename fails in the same way if its other name leads nowhere.
+        let may_be_there = is_there || [SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number);
+        runtime::privately(|| inquiry.filter(|_| is_present).map(|it| report(it, is_there, may_be_there)));
         result
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(look))
@@ -129,11 +135,14 @@ fn ask(inquiry: &Inquiry) -> Option<Showing> {
     Some(showing)
 }
 
-fn report(call: SystemCall, inquiry: Inquiry, result: Result<usize, Errno>) {
+/// A claim that finds its name taken has looked at that.
+pub(super) fn note_taken(name: impl FnOnce() -> Option<PathBuf>) {
+    let note = || name().and_then(|it| inquiry_about(it, Manner::NoFollow)).map(|it| report(it, true, true));
+    Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, || pause::forbidden(|| runtime::privately(note)));
+}
+
+fn report(inquiry: Inquiry, is_there: bool, may_be_there: bool) {
     let flags = if inquiry.manner == Manner::NoFollow { AtFlags::SYMLINK_NOFOLLOW } else { AtFlags::empty() };
-    let is_there = result != Err(Errno::NOENT);
-    // A rename fails in the same way if its other name leads nowhere.
-    let may_be_there = is_there || [SYS_rename, SYS_renameat, SYS_renameat2].contains(&call.number);
     let found = match may_be_there.then(|| statat(CWD, Path::new(&inquiry.path), flags)) {
         Some(Ok(it)) => Some(Measure {
             mode: it.st_mode,

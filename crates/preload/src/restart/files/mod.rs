@@ -15,6 +15,7 @@ mod writes;
 pub use line::{copies, forget_socket, hold_lease, socket};
 pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
+pub use stakes::tell_of_waits;
 
 use super::{
     close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
@@ -47,9 +48,9 @@ impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
         let make = |call: Self| {
-            stakes::before_making(call);
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
+            stakes::after_making(call, result);
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
