@@ -2,6 +2,8 @@
 
 #[path = "threads/atomics.rs"]
 mod atomics;
+#[path = "threads/buffers.rs"]
+mod buffers;
 #[path = "threads/discarded.rs"]
 mod discarded;
 #[path = "threads/endings.rs"]
@@ -16,6 +18,8 @@ mod kept_pages;
 mod libcs_state;
 #[path = "threads/mapped_files.rs"]
 mod mapped_files;
+#[path = "threads/mapped_signs.rs"]
+mod mapped_signs;
 #[path = "threads/marked_atomics.rs"]
 mod marked_atomics;
 #[path = "threads/memory.rs"]
