@@ -2,7 +2,7 @@
 //! it may have them find that again.
 
 use super::line::{notify, query, tell_warden};
-use super::{listings, stakes};
+use super::listings;
 use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::patience::WAITS;
 use crate::base::signal_set::Signals;
@@ -203,22 +203,17 @@ pub(super) fn note_wait(call: SystemCall, result: Result<usize, Errno>) {
 }
 
 /// To be told of each of the program's calls. Whoever reads what it prints may go on to change what it has looked at.
-pub fn before_call(call: SystemCall) {
-    if !is_active() || runtime::inside() || is_child() {
-        return;
-    }
+pub(super) fn before_call(call: SystemCall) {
     let prints = [SYS_write, SYS_writev].contains(&call.number) && [1, 2].contains(&call.arguments[0]);
     if prints && HAS_UNLOGGED.replace(false) {
         tell_warden(&FromWorker::Flush);
     }
-    stakes::before_call(call);
 }
 
 /// To be called as the worker prepares for a checkpoint or leaves the job, so that none of its looks is taken for a later one.
-pub fn before_checkpoint() {
+pub(super) fn before_checkpoint() {
     IS_KEPT_WAITING.set(false);
     IS_IN_PRESENT.set(false);
-    stakes::before_checkpoint();
     if HAS_UNLOGGED.replace(false) {
         query(&FromWorker::Flush);
     }

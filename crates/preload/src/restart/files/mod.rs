@@ -13,7 +13,6 @@ mod stakes;
 mod writes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
-pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
 
@@ -63,6 +62,20 @@ impl SystemCall {
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
     needs_care(call) || is_walk(call) || looks::concerns(call) || signalfd::concerns(call)
+}
+
+/// To be told of each system call.
+pub fn before_call(call: SystemCall) {
+    if is_active() && !runtime::inside() && !is_child() {
+        looks::before_call(call);
+        stakes::before_call(call);
+    }
+}
+
+/// To be called as the worker prepares for a checkpoint or leaves the job.
+pub fn before_checkpoint() {
+    looks::before_checkpoint();
+    stakes::before_checkpoint();
 }
 
 fn is_walk(call: SystemCall) -> bool {
