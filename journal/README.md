@@ -232,6 +232,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Going back without loss](730-going-back-without-loss.md)
 - [What may remove a checkpoint](731-what-may-remove-a-checkpoint.md)
 - [A list of what is known to be harmless](751-what-is-known-to-be-harmless.md)
+- [A spare breaks the tie](1770-a-spare-breaks-the-tie.md)
 
 ## Disks
 

@@ -5,7 +5,8 @@
 //! Why it is safe. Raft chooses one successor among those that are proposed. A member *votes* only after
 //! it has killed its workers, and from then on it confirms no checkpoint and renews no lease. A successor is composed
 //! from the votes of a majority, so it starts from any checkpoint that all had confirmed. And it is composed only when
-//! each member has voted, or has been silent at a majority for longer than a lease lasts.
+//! each member has voted, or has been silent at a majority for longer than a lease lasts. With a
+//! [witness](super::witness), half of the members will do for a majority.
 //!
 //! Silence does not tell a death from an outage. So a successor that lacks a part of the checkpoint, and would end the job,
 //! is put off while a machine that may hold that part may come back, for up to [`STRANDED_PATIENCE`]. After that, one that
@@ -13,7 +14,8 @@
 
 use super::election::Election;
 use super::lapses::Lapses;
-use super::selection::{Candidate, Selection, Vote};
+use super::selection::{Candidate, Selection, Tie, Vote};
+use super::witness::Nomination;
 use super::{Holding, Incarnation, Peer};
 use crate::membership::STRANDED_PATIENCE;
 use crate::types::job::Ending;
@@ -46,6 +48,7 @@ pub struct Beat {
     /// As in [`Lapses`]. A member that has heard everyone all along learns from it that the network is healing.
     healed_links: u64,
     vote: Option<Vote>,
+    nomination: Option<Nomination>,
     /// What the sender holds, if it is a spare.
     offer: Option<Holding>,
     /// Bytes of the job's output that are known to have been shown.
@@ -135,15 +138,17 @@ impl Agreement {
 
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
-        let Beat { promise, name, vote, shown, ending, .. } = &self.own;
+        let Beat { promise, name, vote, nomination, shown, ending, .. } = &self.own;
         // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
         let listeners = if name.is_none() && self.own.from.machine == 0 { self.heard.len() } else { 0 };
-        (*promise, *name, vote.as_ref().map(|it| it.silent.clone()), *shown, ending.is_some(), listeners)
+        let silent = vote.as_ref().map(|it| it.silent.clone());
+        (*promise, *name, silent, *nomination, *shown, ending.is_some(), listeners)
     }
 
     /// The machines that should have a beat at once, news or not, for the sake of Raft's messages.
     pub fn receivers(&self) -> impl Iterator<Item = u16> {
-        self.election.iter().flat_map(|it| &it.outbox).map(|&(place, _)| self.members()[place].machine)
+        let outbox = self.election.iter().flat_map(|it| &it.outbox);
+        outbox.filter_map(|&(place, _)| Some(self.voters().nth(place)?.machine))
     }
 
     /// What to send to a machine.
@@ -154,7 +159,8 @@ impl Agreement {
             _ => None,
         };
         let echo = last.map(|(beat, _)| beat.sent);
-        let election = self.election.as_mut().zip(place).map(|(it, place)| it.take_messages_for(place));
+        let seat = self.election.as_ref().and_then(|_| self.voters().position(|it| it.machine == machine));
+        let election = self.election.as_mut().zip(seat).map(|(it, seat)| it.take_messages_for(seat));
         let latest =
             self.heard.values().filter(|(beat, _)| beat.from.machine == machine).max_by_key(|it| it.1);
         let current = if latest.is_some_and(|(beat, _)| beat.name == self.own.name) {
@@ -192,7 +198,8 @@ impl Agreement {
         if !is_other_job
             && !beat.election.is_empty()
             && beat.incarnation() == self.own.incarnation()
-            && let Some(election) = self.election()
+            && self.voters().any(|it| it == beat.from)
+            && let Some(election) = self.join_election(&beat)
         {
             beat.election.iter().for_each(|message| election.handle_message(message));
         }
@@ -214,9 +221,9 @@ impl Agreement {
         self.advance(now);
     }
 
-    /// Compares a member's beat with its last.
+    /// Compares a voter's beat with its last.
     fn note_lapses(&mut self, beat: &Beat, now: Duration) {
-        if !self.members().contains(&beat.from) {
+        if !self.voters().any(|it| it == beat.from) {
             return;
         }
         if self.heard.get(&beat.from).is_some_and(|(last, _)| last.healed_links < beat.healed_links) {
@@ -291,9 +298,18 @@ impl Agreement {
         (0..self.machines).filter(|&machine| !is_heard(machine)).collect()
     }
 
-    /// Whether a majority of the members can be heard.
+    /// Whether a majority of the members can be heard, or half of them and the witness.
     pub fn hears_majority(&self, now: Duration) -> bool {
-        self.current().is_some() && self.is_majority(self.members().len() - self.silent(now).len())
+        let witness = self.witness().filter(|&it| it == self.own.from || self.gap(it, now) < self.timeout);
+        let heard = self.members().len() - self.silent(now).len() + usize::from(witness.is_some());
+        self.current().is_some() && self.is_majority(heard)
+    }
+
+    /// The spare that breaks a tie, once every member is known to have nominated it.
+    pub fn witness(&self) -> Option<Peer> {
+        let nomination = self.colleagues().next()?.nomination?;
+        let count = self.colleagues().filter(|beat| beat.nomination == Some(nomination)).count();
+        (count == self.members().len()).then_some(nomination.spare)
     }
 
     /// Whether all who can be heard know of the job's end.
@@ -306,6 +322,7 @@ impl Agreement {
         if self.current.is_none() {
             return self.found(now);
         }
+        self.nominate(now);
         let silent = self.silent(now);
         let turn = self.turn(&silent);
         match &self.own.vote {
@@ -313,10 +330,30 @@ impl Agreement {
             None if self.election.is_none() => return,
             _ => {}
         }
-        let has_turn = self.election().is_some_and(|election| election.take_turn(turn));
+        let has_turn = self.is_member() && self.election().is_some_and(|election| election.take_turn(turn));
         let proposal = if has_turn { self.compose(now) } else { None };
         if let Some(next) = self.election().and_then(|election| election.advance(turn, proposal, now)) {
             self.enter(&next, now);
+        }
+        let seated = self.voters().count();
+        self.election.iter_mut().for_each(|it| it.outbox.retain(|&(place, _)| place < seated));
+    }
+
+    /// Names the spare that this member would have as the witness, for as long as it may still change its mind.
+    fn nominate(&mut self, now: Duration) {
+        let members = self.members();
+        let is_bound = self.own.vote.is_some() || self.election.is_some();
+        if is_bound || !self.is_member() || !members.len().is_multiple_of(2) {
+            return;
+        }
+        if members[0] != self.own.from {
+            let first = self.colleagues().find(|beat| beat.from == members[0]);
+            self.own.nomination = first.and_then(|beat| beat.nomination);
+        } else if self.gaps(now).all(|(_, gap)| gap < self.timeout / 2) {
+            // A new nomination unseats the witness until all have repeated it, which a member that has died never does.
+            let mut spares = Vec::from_iter(self.spares(now).into_iter().map(|(spare, _)| spare));
+            spares.retain(|spare| members.iter().all(|it| it.machine != spare.machine));
+            self.own.nomination = Nomination::renew(self.own.nomination, &spares);
         }
     }
 
@@ -333,10 +370,22 @@ impl Agreement {
         self.members().iter().take_while(|&&it| it != self.own.from).filter(|it| !silent.contains(it)).count()
     }
 
-    /// Only a member takes part.
+    /// A member may begin it, and the witness may only join it.
     fn election(&mut self) -> Option<&mut Election> {
-        let (place, members) = (self.current()?.place_of(self.own.from)?, self.members().len());
-        Some(self.election.get_or_insert_with(|| Election::new(place, members)))
+        if let Some(place) = self.current()?.place_of(self.own.from) {
+            let members = self.members().len();
+            self.election.get_or_insert_with(|| Election::new(place, members));
+        }
+        self.election.as_mut()
+    }
+
+    /// The election for which a beat has messages, unless they are for an earlier warden of this machine.
+    fn join_election(&mut self, beat: &Beat) -> Option<&mut Election> {
+        if beat.nomination.is_some_and(|it| it.spare == self.own.from) {
+            let members = self.members().len();
+            self.election.get_or_insert_with(|| Election::new(members, members));
+        }
+        self.election()
     }
 
     fn found(&mut self, now: Duration) {
@@ -356,7 +405,7 @@ impl Agreement {
             (self.current, self.own.vote, self.own.offer) = (Some(incarnation.clone()), None, None);
             self.own.name = Some((incarnation.founder, incarnation.number));
             (self.entered, self.election, self.unreached) = (now, None, Vec::new());
-            (self.lacking_since, self.awaited) = (None, BTreeSet::new());
+            (self.lacking_since, self.awaited, self.own.nomination) = (None, BTreeSet::new(), None);
             self.lapses.end_healing();
             self.own.promise = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
@@ -373,8 +422,7 @@ impl Agreement {
         {
             return None;
         }
-        let selection = Selection::new(self.current()?, self.votes().collect(), self.timeout)?;
-        let machines = selection.machines(&self.spares(now))?;
+        let (selection, machines) = self.select(now)?;
         let (is_whole, mut absent) = (selection.is_whole(&machines), selection.absent(&machines));
         absent.retain(|&peer| self.may_come_back(peer, now));
         planted::bug!(AbsentHolderGivenUp if !is_whole => return Some(selection.successor(&machines, self.copies)));
@@ -396,6 +444,20 @@ impl Agreement {
         Some(Incarnation { obstacle, ..next })
     }
 
+    /// The witness counts only if the members cannot do without it.
+    fn select(&self, now: Duration) -> Option<(Selection<'_>, Vec<Candidate<'_>>)> {
+        let spares = self.spares(now);
+        let select = |tie| {
+            let selection = Selection::new(self.current()?, self.votes().collect(), tie, self.timeout)?;
+            selection.machines(&spares).map(|machines| (selection, machines))
+        };
+        select(None).or_else(|| {
+            let witness = self.witness().filter(|&it| spares.iter().any(|(spare, _)| *spare == it))?;
+            let stranded = self.colleagues().filter(|beat| beat.is_stranded).map(|beat| beat.from);
+            select(Some(Tie { witness, cut_off: stranded.chain(self.silent(now)).collect() }))
+        })
+    }
+
     /// Those that have just been heard, the latest first.
     fn spares(&self, now: Duration) -> Vec<Candidate<'_>> {
         let is_fresh =
@@ -414,6 +476,15 @@ impl Agreement {
 
     fn members(&self) -> &[Peer] {
         self.current().map_or(&[], |current| &current.members)
+    }
+
+    fn is_member(&self) -> bool {
+        self.members().contains(&self.own.from)
+    }
+
+    /// Those that take part in the election, by their places in it.
+    fn voters(&self) -> impl Iterator<Item = Peer> {
+        self.members().iter().copied().chain(std::iter::once_with(|| self.witness()).flatten())
     }
 
     fn is_majority(&self, count: usize) -> bool {

@@ -1,4 +1,4 @@
-//! The members of one incarnation as a Raft group. The first proposal in its log is the successor.
+//! The members of one incarnation, and its witness, as a Raft group. The first proposal in its log is the successor.
 
 use super::Incarnation;
 use crate::consensus::{self, Raft};
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
 
-/// One member's side. Its id is one more than its place.
+/// One voter's side. Its id is one more than its place. The witness's place follows the members'.
 pub struct Election {
     raft: Raft,
     next_tick: Duration,
@@ -19,7 +19,8 @@ pub struct Election {
 
 impl Election {
     pub fn new(place: usize, members: usize) -> Self {
-        let raft = consensus::start(place as u64 + 1, 1..=members as u64, usize::MAX);
+        let seats = members + usize::from(members.is_multiple_of(2));
+        let raft = consensus::start(place as u64 + 1, 1..=seats as u64, usize::MAX);
         Self { raft, next_tick: Duration::ZERO, idle_ticks: 0, outbox: Vec::new() }
     }
 

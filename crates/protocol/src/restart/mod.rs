@@ -1,7 +1,7 @@
 //! The logic of `--on-failure restart`, which lives outside the job that it restarts.
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
-//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`), and
+//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`, `witness`), and
 //! choose its machines (`selection`, `lapses`), its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
@@ -33,6 +33,7 @@ mod succession;
 #[cfg(test)]
 mod tests;
 mod undo;
+mod witness;
 
 pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};

@@ -4,7 +4,7 @@
 //! member that has been the [suspect](Selection::suspect) of two failures in a row, even if all hear it just now. But a
 //! machine with the last copy of a share is kept, or taken back, so that the copies are repaired before it is dropped.
 //!
-//! Why it is safe. Any machines will do that have stopped and include a majority of the members. The rest is only about
+//! Why it is safe. Any machines will do that have stopped and include a majority of the members, or half and the witness. The rest is only about
 //! whether the successor will last.
 
 use super::{Holding, Incarnation, Peer};
@@ -35,6 +35,13 @@ pub struct Vote {
 /// A machine, with what it holds.
 pub type Candidate<'a> = (Peer, &'a Holding);
 
+/// What it takes for half of the members to go on.
+pub struct Tie {
+    pub witness: Peer,
+    /// The members that cannot be heard, or that hear too few. Their votes show that they have stopped, and accuse nobody.
+    pub cut_off: Vec<Peer>,
+}
+
 /// The links of which either end complains, by each of their ends.
 struct BadLinks(BTreeMap<Peer, BTreeSet<Peer>>);
 
@@ -51,6 +58,8 @@ impl BadLinks {
 /// What one member knows, once no member can be running any more.
 pub struct Selection<'a> {
     current: &'a Incarnation,
+    /// If it is counted.
+    witness: Option<Peer>,
     timeout: Duration,
     /// Of the members that a majority does not find silent.
     votes: BTreeMap<Peer, &'a Vote>,
@@ -66,20 +75,24 @@ impl<'a> Selection<'a> {
     pub fn new(
         current: &'a Incarnation,
         mut votes: BTreeMap<Peer, &'a Vote>,
+        tie: Option<Tie>,
         timeout: Duration,
     ) -> Option<Self> {
+        let (witness, cut_off) = tie.map_or((None, Vec::new()), |it| (Some(it.witness), it.cut_off));
+        let is_majority = |count| current.is_majority(count + usize::from(witness.is_some()));
         let mut accusers = BTreeMap::<Peer, usize>::new();
-        votes.values().flat_map(|it| &it.silent).for_each(|&peer| *accusers.entry(peer).or_default() += 1);
-        let is_expired = |peer: &Peer| accusers.get(peer).is_some_and(|&count| current.is_majority(count));
-        if !current.is_majority(votes.len())
+        let accused = votes.iter().filter(|(voter, _)| !cut_off.contains(voter)).flat_map(|it| &it.1.silent);
+        accused.for_each(|&peer| *accusers.entry(peer).or_default() += 1);
+        let is_expired = |peer: &Peer| accusers.get(peer).is_some_and(|&count| is_majority(count));
+        if !is_majority(votes.len())
             || !current.members.iter().all(|it| votes.contains_key(it) || is_expired(it))
         {
             return None;
         }
         let latest = votes.values().map(|vote| &vote.holding).max_by_key(|it| (it.era, it.checkpoint))?;
         let cause = votes.values().filter_map(|vote| vote.cause.as_ref()).max();
-        votes.retain(|peer, _| !is_expired(peer));
-        Some(Self { current, timeout, votes, latest, cause, drops: current.drops_since(latest) })
+        votes.retain(|peer, _| !is_expired(peer) && !cut_off.contains(peer));
+        Some(Self { current, witness, timeout, votes, latest, cause, drops: current.drops_since(latest) })
     }
 
     /// The successor's machines, unless too few members hear each other. Of two spares on one machine, the first counts.
@@ -93,14 +106,15 @@ impl<'a> Selection<'a> {
         })?;
         let is_vacant = |peer: Peer, taken: &[Candidate]| taken.iter().all(|it| it.0.machine != peer.machine);
         for &(peer, has) in spares {
-            if self.drops.get(&peer) < Some(&MAX_DROPS) && is_vacant(peer, &machines) {
+            let is_wanted = self.drops.get(&peer) < Some(&MAX_DROPS) || Some(peer) == self.witness;
+            if is_wanted && is_vacant(peer, &machines) {
                 machines.push((peer, has));
             }
         }
         let mut lack = self.lack(&machines);
         for &(peer, has) in voters.iter().chain(spares) {
-            let may_repair = self.current.futile < MAX_REPAIRS
-                && self.current.is_majority(voters.len() - cuts.count(peer));
+            let may_repair =
+                self.current.futile < MAX_REPAIRS && self.is_majority(voters.len() - cuts.count(peer));
             if is_vacant(peer, &machines) && (may_repair || !cuts.separate(peer, &machines)) && lack.fill(has)
             {
                 machines.push((peer, has));
@@ -151,7 +165,11 @@ impl<'a> Selection<'a> {
                 taken.push(voter);
             }
         }
-        self.current.is_majority(taken.len()).then_some(taken)
+        self.is_majority(taken.len()).then_some(taken)
+    }
+
+    fn is_majority(&self, members: usize) -> bool {
+        self.current.is_majority(members + usize::from(self.witness.is_some()))
     }
 
     /// The soundest come first.
@@ -261,7 +279,8 @@ mod tests {
         };
         let votes = Vec::from_iter(current.members.iter().map(vote));
         let selection =
-            Selection::new(current, current.members.iter().copied().zip(&votes).collect(), TIMEOUT).unwrap();
+            Selection::new(current, current.members.iter().copied().zip(&votes).collect(), None, TIMEOUT)
+                .unwrap();
         let spares = spares.iter().map(|&machine| (peer(machine), &nothing));
         let spares = Vec::from_iter(spares.filter(|it| current.place_of(it.0).is_none()));
         selection.successor(&selection.machines(&spares).unwrap(), 2)

@@ -168,7 +168,12 @@ impl World {
         let living = |of: &Incarnation| {
             Vec::from_iter(self.wardens.iter().flatten().filter(|it| of.place_of(it.me).is_some()))
         };
-        let has_majority = |of: &Incarnation| 2 * living(of).len() > of.members.len();
+        let has_witness = |of: &Incarnation| {
+            let is_seated =
+                |spare: &Warden| living(of).iter().all(|it| it.agreement.witness() == Some(spare.me));
+            self.wardens.iter().flatten().any(is_seated)
+        };
+        let has_majority = |of: &Incarnation| of.is_majority(living(of).len() + usize::from(has_witness(of)));
         let latest = self.chosen.values().next_back().expect("the job was formed");
         let known =
             self.wardens.iter().flatten().filter_map(|it| it.agreement.current()).max_by_key(|it| it.number);

@@ -29,21 +29,26 @@ pub enum Blow {
     Stall(Loss),
 }
 
+/// What a blow does.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Harm {
+    /// Of a machine.
     Crash,
     /// Of one worker or node.
     Kill,
+    /// Of its warden, its nodes or both.
     Pause,
     /// The rest of the machines cannot reach it, or be reached by it, or both.
     Isolation,
     /// The same for several machines, or all. It heals link by link.
     Outage,
+    /// Of the path to one other machine, or of that back too.
     Cut,
     /// Its link loses packets, one way or both.
     Loss,
-    /// These two need `--data`.
+    /// Every machine stops. It needs `--data`.
     Blackout,
+    /// SIGTERM, which needs that too.
     Adjournment,
 }
 
@@ -107,7 +112,7 @@ impl Aim {
 impl Fleet {
     /// A note is sent or arrives, and the next blow may have been waiting for that.
     pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
-        if matches!(self.plan.twist, Some(Twist::LoneCommit | Twist::SecondLoss)) {
+        if matches!(self.plan.twist, Some(Twist::LoneCommit | Twist::SecondLoss | Twist::AfterReturn(_))) {
             return;
         }
         let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
@@ -138,7 +143,31 @@ impl Fleet {
                 self.lose_two_in_turn(note, number);
                 false
             }
+            Some(Twist::AfterReturn(harm)) => {
+                self.strike_after_return(harm, note, number);
+                false
+            }
             _ => false,
+        }
+    }
+
+    fn strike_after_return(&mut self, harm: Harm, note: &Note, number: u32) {
+        let has_witness = || self.wardens.iter().flatten().all(|it| it.state.agreement.witness().is_some());
+        match (note, number, self.tally.faults) {
+            (Note::Report(_), 0, 0) if self.judge.checked() > 0 => {
+                self.tally.faults += 1;
+                self.judge.see_harm([2].into());
+                self.crash(self.wardens[2].as_ref().expect("it lives").me);
+            }
+            (Note::Order(Order::Inspect), 1, 1) => self.agenda.at(self.now(), Event::Blow(Blow::Boot(2))),
+            (Note::Order(Order::Pause | Order::Store | Order::Commit), 1, 1)
+                if self.aim.passes < u64::MAX && has_witness() =>
+            {
+                let (one, other) = self.dice.pick(&[(0, 1), (1, 0)]);
+                self.agenda.at(self.now(), Event::Blow(Blow::Strike(harm, one, other)));
+                self.aim.passes = u64::MAX;
+            }
+            _ => {}
         }
     }
 

@@ -266,11 +266,13 @@ impl Fleet {
         self.wardens.iter().flatten().filter_map(|it| it.state.agreement.current()).max_by_key(|it| it.number)
     }
 
-    /// Whether most of its members live.
+    /// Whether most of its members live, or half of them and their witness.
     pub fn has_majority(&self) -> bool {
         self.latest().is_some_and(|latest| {
-            let living = self.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some());
-            latest.is_majority(living.count())
+            let living = || self.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some());
+            let is_witness =
+                |spare: &Warden| living().all(|it| it.state.agreement.witness() == Some(spare.me));
+            latest.is_majority(living().count() + usize::from(self.wardens.iter().flatten().any(is_witness)))
         })
     }
 

@@ -16,6 +16,7 @@ mod term;
 use crate::program::{RandomProgram, Task, Thread};
 use crate::trial::{draw_setup, draw_workers};
 use crate::{Dice, Main, Setup, Tally, Trial, trace};
+pub use faults::Harm;
 use files::Recorder;
 use fleet::Fleet;
 use host::Machinery;
@@ -48,6 +49,8 @@ pub enum Twist {
     LoneCommit,
     /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
     SecondLoss,
+    /// One of three machines crashes and comes back as a spare. Then this harm comes to one of the two members.
+    AfterReturn(Harm),
 }
 
 /// All that is fixed about a seed's job.
@@ -155,6 +158,9 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
     }
     if twist == Some(Twist::SecondLoss) {
         (job.machines, job.copies) = (5, 2);
+    }
+    if matches!(twist, Some(Twist::AfterReturn(_))) {
+        (job.machines, job.copies) = (3, 2);
     }
     let plan = Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice);
     play(Plan { twist, ..plan }, dice)

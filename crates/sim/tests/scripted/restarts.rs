@@ -6,7 +6,7 @@ use lockclock_protocol::call::{Call, Question, Start};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::program::{Task, Thread};
-use lockclock_sim::{Twist, run_restarting, run_twisted};
+use lockclock_sim::{Harm, Twist, run_restarting, run_twisted};
 use std::time::Duration;
 
 const SEEDS: u64 = 200;
@@ -142,6 +142,16 @@ pub fn a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share() {
     let tallies = Vec::from_iter((0..SEEDS / 10).map(run));
     assert!(tallies.iter().all(|tally| tally.finished == 1));
     assert!(tallies.iter().any(|tally| tally.faults == 2));
+}
+
+#[test]
+fn a_job_of_three_machines_outlives_a_second_fault_once_the_first_machine_is_back() {
+    for harm in [Harm::Crash, Harm::Pause, Harm::Isolation, Harm::Cut, Harm::Outage, Harm::Loss] {
+        let run = |seed| run_twisted(seed, Some(Twist::AfterReturn(harm)), writers);
+        let tallies = Vec::from_iter((0..SEEDS / 10).map(run));
+        assert!(tallies.iter().all(|tally| tally.finished == 1), "{harm:?}");
+        assert!(tallies.iter().any(|tally| tally.faults == 2), "{harm:?}");
+    }
 }
 
 #[test]
