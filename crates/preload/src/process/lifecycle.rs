@@ -136,6 +136,7 @@ fn disown_thread() {
 fn leave(value: u64) -> ! {
     // What is left in the streams is written as the program would write it, since some of it must go to `main`.
     adopt_thread();
+    crate::libraries::before_leaving();
     duties::before(&Call::Ask(Question::Leave { value }));
     streams::retire();
     stand_ins::before_leaving();
@@ -183,6 +184,7 @@ fn outlive_threads(value: u64) -> ! {
     synchronisation::publish();
     stalled::note_held();
     join::announce_mains_end(value);
+    checkpoint::outlive_main();
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.
     (1..).find(|&thread| join::await_worker(WorkerId(thread)) == Err(Refusal::NoSuchWorker));
     // SAFETY: it takes no pointer.

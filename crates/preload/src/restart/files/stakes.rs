@@ -6,7 +6,7 @@ use super::looks::absolute;
 use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
-use crate::restart::is_active;
+use crate::restart::{is_active, locks};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{Contest, FromWorker, Showing, ToWorker};
@@ -21,12 +21,7 @@ thread_local! {
 
 /// To be told of each of the program's calls. A wait for a lock goes on after a checkpoint, so the next call tells of it again.
 pub(super) fn before_call(call: SystemCall) {
-    let command = call.arguments[1] as c_int;
-    let locks = match call.number {
-        SYS_flock => command & LOCK_UN == 0,
-        SYS_fcntl => [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW].contains(&command),
-        _ => false,
-    };
+    let locks = locks::may_take(call);
     if LAST_CALL_LOCKED.replace(locks) || locks {
         tell(|| Contest::Lasting);
     }
