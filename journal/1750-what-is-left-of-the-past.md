@@ -16,7 +16,7 @@ Names count as locks do. A job looks for `7.done`, claims `7.lock` by `O_EXCL`, 
 
 These were reasoned through, and not built. Ending the past at every claim was built first. A scratch file of `mkstemp`, long removed, then let the next job's `override` in. So a name that the job makes and removes again is followed.
 
-**Polls.** Three looks with sleeps between still make a poll, which is shown the present. That chooses between two native runs, and takes the one that cannot be wrong. The count of 64 is gone.
+**Polls.** Three looks with sleeps between still make a poll, which is shown the present. That chooses between two native runs, and takes the one that cannot be wrong. The count of 64 is gone. With no limit at all, a spin of 55 s was repeated six times more slowly and stopped its job. So over 1,024 looks in a second, which leave no time for work, make a poll too.
 
 **What is left.** A program that skips a look because of the time of day, and then makes the same one, gets the old answer once.
 

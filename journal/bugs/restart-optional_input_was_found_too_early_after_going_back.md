@@ -3,5 +3,5 @@
 - **Found by** an independent test of going back.
 - **Showed as** 100 shots that were muted by a file meant for the next job.
 - **Cause.** More than 64 looks at one name counted as a poll, which is shown the present.
-- **Fix.** No count decides that. The old answer is given as often as before, and all but the last 1,024 such looks wait for no round of the log.
+- **Fix.** The old answer is given as often as before, unless the looks came too fast for any work to lie between them.
 - **Test.** `looks::a_name_that_was_looked_for_again_and_again_is_missing_as_often` in `tests/tests/revival`.

@@ -58,7 +58,7 @@ int main(int argc, char **argv) {
         if (access("override", F_OK)) return 3;
     } else if (!strcmp(argv[1], "often")) {
         int found = 0;
-        for (int shot = 0; shot < 20000; shot++) found += !access("override", F_OK);
+        for (int shot = 0; shot < 500; shot++) found += !access("override", F_OK);
         printf("%d found\n", found);
         gate("one");
     } else {

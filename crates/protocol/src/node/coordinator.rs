@@ -283,7 +283,7 @@ impl Coordinator {
         self.reprieved.append(&mut self.doomed);
         self.reprieved.retain(|&barrier, _| registry.is_busy(barrier));
         let waited = |barrier| (barrier, self.reprieved.remove(&barrier).unwrap_or(0));
-        self.doomed = registry.doomed_barriers().map(waited).collect();
+        self.doomed = registry.doomed_barriers(&cx.job).map(waited).collect();
         let members = cx.view.members.len();
         if registry.ended && self.farewells.is_none() {
             // A round may be waiting for a page that is lost, so the end does not wait for it.

@@ -205,21 +205,23 @@ impl Registry {
     }
 
     /// The barriers whose waiters get `EOWNERDEAD`, unless that changes soon.
-    pub(crate) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
+    pub(crate) fn doomed_barriers(&self, job: &Job) -> impl Iterator<Item = Barrier> {
         let has_sleeper = !self.asleep.is_empty() || self.has_timed_join();
         let are_all_blocked = has_sleeper && self.blocked() + self.asleep.len() >= self.living;
+        let may_grow = job.mode == Mode::Threads;
         let is_doomed = move |barrier: &Barrier| {
             let gathering = &self.barriers.some[barrier];
+            let harmless_deaths = if may_grow { gathering.earlier_deaths } else { 0 };
             gathering.dead > 0
-                || self.deaths > gathering.earlier_deaths && self.living < count(*barrier)
+                || self.deaths > harmless_deaths && self.living < count(*barrier)
                 || self.deaths > 0 && are_all_blocked && gathering.has_strangers(*barrier)
         };
         self.barriers.busy.iter().copied().filter(is_doomed)
     }
 
     /// Stops waiting for survivors, now and for as long as the barrier is doomed.
-    pub(super) fn give_up_on(&mut self, barrier: Barrier) {
-        if self.doomed_barriers().any(|doomed| doomed == barrier) {
+    pub(super) fn give_up_on(&mut self, barrier: Barrier, job: &Job) {
+        if self.doomed_barriers(job).any(|doomed| doomed == barrier) {
             match self.barriers.some.get_mut(&barrier).expect("it has waiters") {
                 Gathering { dead: 0, given_up, .. } => *given_up = true,
                 Gathering { dead, .. } => *dead = count(barrier),

@@ -276,7 +276,7 @@ impl Registry {
                     self.answer(*worker, Err(Refusal::Busy), false);
                 }
             }
-            Ask::GiveUp(barrier) => self.give_up_on(*barrier),
+            Ask::GiveUp(barrier) => self.give_up_on(*barrier, job),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending::failed(reason.clone())),
             Ask::OutOfMemory(NodeId(node), capacity) => {

@@ -25,8 +25,6 @@ use std::time::{Duration, SystemTime};
 /// The job may take so many times as long as it did to come to its last owed look, and so much more.
 const SLOWDOWN: u32 = 4;
 const GRACE: Duration = Duration::from_secs(60);
-/// The log must have each of the last so many looks at a thing before it is answered.
-const LAST_TURNS: usize = 1024;
 
 /// What a call asks about a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,10 +117,6 @@ struct Subject {
     /// For each that is to be made again, its index there.
     turns: Vec<usize>,
     repeated: usize,
-    /// From this turn on, all have one answer.
-    first_steady: usize,
-    /// So many of those may have been made here, and not be in the log.
-    unlogged: usize,
     /// After this moment the job had changed it, and had found there what going back has restored.
     until: Option<SystemTime>,
     /// If it is on this machine's own disks, those. Other machines' namesakes do not count.
@@ -176,10 +170,8 @@ impl Subject {
             Vec::from_iter(looks.flat_map(|(index, it)| std::iter::repeat_n(index, it.0.times as usize)))
         };
         let turns = (0..runs.len()).map(turns_of).max_by_key(Vec::len)?;
-        let changes = |pair: &[usize]| all[pair[0]].0.answer != all[pair[1]].0.answer;
-        let first_steady = turns.windows(2).rposition(changes).map_or(0, |it| it + 1);
         let history = all.into_iter().map(|(look, difference, _)| (look.clone(), difference)).collect();
-        Some(Self { history, turns, first_steady, disks, ..Self::default() })
+        Some(Self { history, turns, disks, ..Self::default() })
     }
 
     fn turn(&self, number: usize) -> Option<&Look> {
@@ -250,14 +242,6 @@ impl Past {
     /// Whether anything but the present may be shown for this.
     pub fn concerns(&self, path: &Path, question: Question) -> bool {
         self.subjects.contains_key(&(path.into(), question))
-    }
-
-    /// Whether the next look at this may be logged later, since many more are to find the same.
-    pub fn may_log_later(&mut self, path: &Path, question: Question) -> bool {
-        let Some(it) = self.subjects.get_mut(&(path.into(), question)) else { return true };
-        let may = it.repeated >= it.first_steady && it.repeated + it.unlogged + LAST_TURNS < it.turns.len();
-        it.unlogged = if may { it.unlogged + 1 } else { 0 };
-        may
     }
 
     /// A name at which the job must look again before a checkpoint is taken.
@@ -454,19 +438,6 @@ mod tests {
         assert_eq!(job.past.view(&job.log, job.now, "a".as_ref(), Question::Target), View::Claimed);
         job.add(Record::Contending(Stake::Removed("claim".into())));
         assert_eq!(job.looks("a"), Some(1));
-    }
-
-    #[test]
-    fn only_looks_that_cannot_be_the_last_of_their_answer_are_logged_later() {
-        let mut job = Job::default();
-        job.sees("a", 1);
-        (0..LAST_TURNS + 2).for_each(|_| job.sees("a", 2));
-        job.goes_back();
-        let may = |job: &mut Job| job.past.may_log_later("a".as_ref(), Question::Target);
-        assert!(!may(&mut job));
-        assert_eq!(job.looks("a"), Some(1));
-        assert!(job.past.owed(&job.log, job.now).is_some());
-        assert_eq!([(); 3].map(|()| may(&mut job)), [true, true, false]);
     }
 
     #[test]

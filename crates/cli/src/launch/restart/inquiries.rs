@@ -11,14 +11,13 @@ use std::path::Path;
 /// Decides what the worker is to find. That is recorded too, unless it is for the worker to tell.
 pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showing, Over> {
     let (path, question) = (Path::new(&inquiry.path), looks::question_of(inquiry));
-    let (is_concerned, is_over, may_log_later) = term.with(|state| {
-        let past = &mut state.run.workers.past;
-        (past.concerns(path, question), past.is_over(), past.may_log_later(path, question))
+    let (is_concerned, is_over) = term.with(|state| {
+        let past = &state.run.workers.past;
+        (past.concerns(path, question), past.is_over())
     })?;
-    let records_of = if may_log_later { Recorder::take_records } else { Recorder::settle };
     let mut view = View::Present;
     if is_concerned {
-        record(term, records_of)?;
+        record(term, Recorder::settle)?;
         view = term.with(|state| {
             let log = &state.logic.heritage.as_ref().expect("it has been recovered").undo;
             state.run.workers.past.view(log, term.warden.now(), path, question)
@@ -38,7 +37,7 @@ pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showin
             };
             record(term, |recorder| {
                 recorder.note_look(worker, inquiry, answer);
-                records_of(recorder)
+                recorder.settle()
             })?;
             Ok(showing)
         }

@@ -31,7 +31,9 @@ fn has_changed(own: &Own, path: &Path, then: &Version) -> io::Result<bool> {
     if !status.is_file() || is_untouched(&status, then) || own.has_linked(&status) {
         return Ok(false);
     }
-    Ok(status.len() != then.length || begins_with(path, then)? != Some(true))
+    // It is the very file, whatever has been done to its name.
+    Ok(status.len() != then.length
+        || !begins_with(path, then)?.unwrap_or(status.modified()? == then.modified))
 }
 
 /// Fails if one that this machine has too is not as it was at the start, unless the job has changed it.

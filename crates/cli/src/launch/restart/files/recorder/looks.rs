@@ -7,10 +7,12 @@ use lockclock_protocol::restart::{Answer, Look, Place, Question, Record, Seen};
 use lockclock_sys::warden::{Inquiry, Manner};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 /// A worker that asks the same again after more waits than this is polling.
 const MAX_WAITS: u32 = 1;
+/// So is one that asks it so many times in a row within this time, which leaves none for work.
+const SPIN: (u32, Duration) = (1024, Duration::from_secs(1));
 /// So many entries of a listing count as one reading.
 const ENTRIES_PER_READING: usize = 4;
 
@@ -39,14 +41,18 @@ struct Subject {
 struct Asker {
     waits: u32,
     last: Option<u64>,
+    /// When its latest looks began, and how many they are.
+    run: Option<(SystemTime, u32)>,
 }
 
 impl Asker {
-    /// Counts a look with these [`Inquiry::waits`], and tells whether the worker is polling.
-    fn polls(&mut self, waits: Option<u64>) -> bool {
-        let Some(waits) = waits else { return true };
+    /// Counts a look, and tells whether the worker is polling.
+    fn polls(&mut self, inquiry: &Inquiry) -> bool {
+        let Some(waits) = inquiry.waits else { return true };
+        let run = self.run.filter(|(start, _)| inquiry.time < *start + SPIN.1);
+        let (_, looks) = *self.run.insert(run.map_or((inquiry.time, 1), |(start, looks)| (start, looks + 1)));
         self.waits += u32::from(self.last.replace(waits).is_some_and(|last| last != waits));
-        self.waits > MAX_WAITS
+        self.waits > MAX_WAITS || looks > SPIN.0
     }
 }
 
@@ -73,7 +79,7 @@ impl Looks {
         let question = question_of(inquiry);
         let subject =
             self.subjects.get_mut(&(inquiry.path.clone().into(), question)).expect("it has been added");
-        if !subject.is_polled && subject.askers.entry(worker).or_default().polls(inquiry.waits) {
+        if !subject.is_polled && subject.askers.entry(worker).or_default().polls(inquiry) {
             subject.is_polled = true;
             self.unsent.push(Record::Polled(subject.place.clone(), question));
         }
