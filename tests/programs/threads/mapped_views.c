@@ -62,6 +62,14 @@ static void *store_later(void *number) {
     return NULL;
 }
 
+/* Threads that have one mutex at different addresses wake each other only if it is of the kind that processes share. */
+static void write_shared_mutex(void) {
+    pthread_mutexattr_t kind;
+    pthread_mutex_t mutex;
+    CHECK(pthread_mutexattr_init(&kind) == 0 && pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED) == 0);
+    CHECK(pthread_mutex_init(&mutex, &kind) == 0 && pwrite(writing, &mutex, sizeof mutex, 0) == sizeof mutex);
+}
+
 /* Each way is its thread's first use of the mapping. */
 static void *hand_over(void *way) {
     char *text = view + place_of(2);
@@ -90,6 +98,7 @@ int main(int argc, char **argv) {
     pthread_barrier_init(&barrier, NULL, TEAM);
     CHECK((writing = creat("survey", 0644)) >= 0 && ftruncate(writing, bytes) == 0);
     for (long i = 0; i < TEAM; i++) CHECK(pwrite(writing, "true", 4, place_of(i)) == 4);
+    if (is("mapped-again")) write_shared_mutex();
     if (!has("each")) view = has("loader") ? finish(start(map, NULL)) : map(NULL);
     if (has("removed")) CHECK(unlink("survey") == 0);
     if (has("renamed")) CHECK(rename("survey", "moved") == 0 && creat("survey", 0644) >= 0);
