@@ -196,6 +196,7 @@ fn prepare() {
         files::process_id::adopt();
         renumbered::adopt();
         files::tell_of_readers();
+        files::tell_of_waits();
         if is_rank() {
             threads::release();
         } else {
