@@ -669,8 +669,8 @@ fn a_mapping_stays_tied_to_a_file_that_was_renamed() {
 }
 
 #[test]
-fn a_mapping_cannot_be_tied_to_the_copy_of_a_file_that_was_removed() {
-    is_stopped(CHECKPOINTS, ":", "mapped_and_removed", "it is mapped, and is not the same file");
+fn a_mapping_is_tied_to_the_copy_of_a_file_that_was_removed() {
+    ends_as_natively(CHECKPOINTS, ":", "mapped_and_removed");
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 #[path = "revival/file_locks.rs"]
 mod file_locks;
+#[path = "revival/large_files.rs"]
+mod large_files;
 #[path = "revival/looks.rs"]
 mod looks;
 #[path = "revival/mapped_inputs.rs"]

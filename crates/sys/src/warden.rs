@@ -30,6 +30,8 @@ pub const HIDES_VARIABLE: &str = "LOCKCLOCK_HIDES";
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 /// A new file or directory for which another program may be racing has this bit in its mode, until the log says that it is the job's.
 pub const CLAIM_MARK: u32 = libc::S_ISVTX;
+/// How the names of the files begin in which wardens keep old bytes. The program finds none in a listing.
+pub const STASH_PREFIX: &str = ".lockclock-stash-";
 /// How the names of the memory files begin that a worker shares with its node.
 pub const NODES_FILES: &str = "/memfd:lockclock";
 
@@ -126,6 +128,8 @@ pub enum FromWorker {
     Copies(Vec<(OsString, [u64; 2])>),
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
+    /// Answered by [`ToWorker::Inodes`].
+    AskInodes,
     /// It has begun to read the pipe or socket that it has inherited under this number, or has found its end. Answered by a lease.
     Drawn(RawFd, bool),
     /// It is about to begin. Answered by [`ToWorker::DrawnBefore`].
@@ -154,6 +158,8 @@ pub enum ToWorker {
     Lease(Duration),
     /// The same, and the thing is to be made with [`CLAIM_MARK`].
     Mark(Duration),
+    /// The same, and the bytes are to leave the machine before the call returns.
+    Flush(Duration),
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
@@ -164,6 +170,8 @@ pub enum ToWorker {
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.
     Copies(Vec<(OsString, [u64; 2])>),
+    /// The inodes that the program is to see in the place of these devices' real ones.
+    Inodes(BTreeMap<(u64, u64), u64>),
     /// If any worker has read that descriptor of an earlier command, whether that came to its end.
     DrawnBefore(Option<bool>),
     /// Whether it has descended from the program, if that is known.

@@ -8,6 +8,7 @@ mod folders;
 pub mod former_ids;
 mod identity;
 pub mod inherited;
+pub mod inodes;
 pub mod locks;
 pub mod owners;
 mod producers;

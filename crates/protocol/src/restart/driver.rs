@@ -8,6 +8,7 @@ use super::{LocalCheckpoint, Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::ffi::OsStr;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// The incarnation has ended, or this machine's part in it has.
@@ -223,10 +224,20 @@ pub trait Host {
     /// Gives the machine back the memory that the warden has freed, and will not soon need again.
     fn return_memory(&self);
 
+    /// Fails if the workers in these shares could not be brought back here, though the files were put back. None has been yet.
+    fn check_workers(&self, _heritage: &Heritage, _shares: &[Arc<Share>]) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// Puts back those of the files that fall to this machine, and with `--data` syncs them.
     ///
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure>;
+
+    /// Obeys [`Order::Tidy`](super::Order::Tidy). Only a host that makes stashes is asked.
+    fn remove_void_stashes(&mut self) -> Result<(), Over> {
+        unreachable!("this host makes no stash")
+    }
 
     /// Starts the nodes. They are to run the workers whose processes are in these shares, and `main` has read so much of its input.
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure>;

@@ -148,6 +148,12 @@ impl<D: Driver> Initiator<'_, D> {
                 term.log(incarnation.attempt(0), vec![Record::Undoing]).await?;
                 let reports = self.ask(Order::Undo).await?.map_err(stop)?;
                 let mut records = vec![Record::PutBack];
+                let copies = Vec::from_iter(reports.iter().flat_map(|it| it.copies.iter().cloned()));
+                // A job that begins again knows no inode.
+                records.extend(
+                    (!copies.is_empty() && self.manifest.roster.is_some())
+                        .then_some(Record::Renumbered(copies)),
+                );
                 for Report { spared, copies, .. } in reports {
                     let hide = |it: Place| [Record::Spared(it.clone()), Record::Name(it, Was::Nothing)];
                     records.extend(spared.into_iter().flat_map(hide));
@@ -361,7 +367,12 @@ impl<D: Driver> Initiator<'_, D> {
         self.manifest = Manifest { input, output, unfinished, output_offset, output_file, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);
+        let has_stashes =
+            self.term.change(|state| state.heritage.iter().any(|it| !it.undo.stashes().is_empty()))?;
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
+        if has_stashes {
+            let _ = self.ask(Order::Tidy).await?;
+        }
         self.show().await
     }
 

@@ -73,6 +73,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
+            Order::Tidy => Ok(self.host.remove_void_stashes()?),
             Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),
         };
         match outcome {
@@ -130,7 +131,15 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 self.await_share(id).await?;
             }
         }
-        term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)
+        term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
+        if heritage.manifest.ending.is_some() {
+            return Ok(());
+        }
+        let own = self.layout.iter().enumerate().filter(|(_, holders)| holders[0] == me);
+        let own = term.change(|state| {
+            Vec::from_iter(own.filter_map(|(index, _)| state.shares.get((incarnation.checkpoint, index))))
+        })?;
+        self.host.check_workers(&heritage, &own)
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {

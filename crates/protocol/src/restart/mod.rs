@@ -55,5 +55,6 @@ pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use undo::{
-    Attempt, Birth, Draw, Length, Lengths, Lock, Place, Reading, Record, Seen, Traits, UndoLog, Version, Was,
+    Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Reading, Record, Seen, Traits,
+    UndoLog, Version, Was,
 };

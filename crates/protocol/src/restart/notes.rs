@@ -95,6 +95,8 @@ pub enum Order {
     Propose(Box<Manifest>),
     /// That checkpoint is whole.
     Commit,
+    /// Every member has taken that commit, so remove the stashes that it has made void.
+    Tidy,
     /// Remember that SIGTERM is what ends this incarnation, since some machines are about to leave.
     Part,
 }

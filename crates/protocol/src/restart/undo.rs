@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -166,13 +167,45 @@ pub struct Draw {
     pub has_ended: bool,
 }
 
+/// Bytes that lay in a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OldBytes {
+    /// The log has them.
+    Kept(Arc<ByteBuf>),
+    /// So many zeroes, as in a hole.
+    Zeroes(u64),
+    /// They lie in a file of their warden's, on the same file system.
+    Stashed {
+        /// Its name.
+        stash: OsString,
+        /// Where.
+        range: Range<u64>,
+        /// Their CRC-32.
+        checksum: u32,
+    },
+}
+
+impl OldBytes {
+    /// How many they are.
+    pub fn length(&self) -> u64 {
+        match self {
+            Self::Kept(bytes) => bytes.len() as u64,
+            Self::Zeroes(count) => *count,
+            Self::Stashed { range, .. } => range.end - range.start,
+        }
+    }
+}
+
+/// The files that one going back has made anew, each with its old inode and its new.
+pub type Copies = Vec<(Place, [u64; 2])>;
+
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
     /// What lay under a name.
     Name(Place, Was),
     /// What lay in a file, from this offset on, and that file's inode.
-    Bytes(Place, u64, Arc<ByteBuf>, u64),
+    Bytes(Place, u64, OldBytes, u64),
     /// The job may make this file as long as it likes. Otherwise it adds no more than is [`Self::Appended`].
     Grown(Place),
     /// One machine's account of what it appends to a file, by which another program's bytes are told from the job's.
@@ -273,6 +306,8 @@ pub enum Record {
     Remade(Place, u16),
     /// Going back, or a backup, has made this file anew. Its inode was the first of these, and is the second.
     Copied(Place, [u64; 2]),
+    /// The program is to see the old inodes of these from now on. This outlasts every checkpoint.
+    Renumbered(Copies),
     /// A record on which only this call relies. The log gives it out without this wrapping.
     Tentative(Attempt, Box<Record>),
     /// That call has changed nothing. This also takes the place of each of its records, so that no log ever gets shorter.
@@ -315,7 +350,12 @@ impl Record {
                 None
             }
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
-            Self::Undoing | Self::PutBack | Self::Spared(_) | Self::Remade(..) | Self::Drawn(_) => None,
+            Self::Renumbered(_)
+            | Self::Undoing
+            | Self::PutBack
+            | Self::Spared(_)
+            | Self::Remade(..)
+            | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
             Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
@@ -351,9 +391,9 @@ impl UndoLog {
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (interval, record) in
-            self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !matches!(it, Record::KnowsId))
-        {
+        for (interval, record) in self.0.extract_if(.., |(interval, it)| {
+            *interval < checkpoint && !matches!(it, Record::KnowsId | Record::Renumbered(_))
+        }) {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
                 Record::Remade(place, _) => _ = spared.remove(&place),
@@ -374,6 +414,11 @@ impl UndoLog {
     pub fn copies(&self) -> impl Iterator<Item = (&Place, [u64; 2])> {
         self.records()
             .filter_map(|it| if let Record::Copied(place, inode) = it { Some((place, *inode)) } else { None })
+    }
+
+    /// Those of each [`Record::Renumbered`], the earliest first.
+    pub fn renumberings(&self) -> impl Iterator<Item = &Copies> {
+        self.records().filter_map(|it| if let Record::Renumbered(copies) = it { Some(copies) } else { None })
     }
 
     /// If the same descriptor of an earlier command has been read, whether that came to its end.
@@ -417,6 +462,15 @@ impl UndoLog {
     /// All of them, the earliest first.
     pub fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
         self.0.iter().map(|(_, record)| record.unwrapped())
+    }
+
+    /// The stashes that have its [`OldBytes`].
+    pub fn stashes(&self) -> BTreeSet<PathBuf> {
+        let stash_of = |record: &Record| match record {
+            Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
+            _ => None,
+        };
+        self.records().filter_map(stash_of).collect()
     }
 
     /// Whether it has a [`Record::KnowsId`].

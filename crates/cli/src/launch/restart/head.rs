@@ -94,6 +94,8 @@ struct Head<'a> {
     /// Those that have children of the program's and have yet to leave them, and what the others have left.
     parents: BTreeSet<u16>,
     sequels: Vec<Sequel>,
+    /// To be removed at the end, in case their wardens have died.
+    stashes: Vec<std::path::PathBuf>,
     /// Bytes of output.
     shown: u64,
     /// The latest incarnation to have changed what was shown.
@@ -114,15 +116,16 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
     raise_descriptor_limit();
     let (strangers, (sender, events)) = (children(), mpsc::channel());
     forward_signals(sender.clone(), setting.data.is_some())?;
-    let mut sequels = Vec::new();
+    let (mut sequels, mut stashes) = (Vec::new(), Vec::new());
     let outcome = Head::start(setting, report, &sender).and_then(|mut head| {
         let outcome = head.follow(&events);
-        sequels = head.sequels;
+        (sequels, stashes) = (head.sequels, head.stashes);
         outcome
     });
     let masters = if setting.cluster.role == Role::Head { ssh::masters_in_background() } else { Vec::new() };
     let spared = sequels.iter().flat_map(|it| it.processes.iter().copied()).chain(masters);
     end_all_that_can_die(&Vec::from_iter(strangers.into_iter().chain(spared)));
+    super::files::stash::remove(&stashes);
     sequels.into_iter().filter_map(|it| it.output).for_each(leftovers::leave_to_show);
     outcome
 }
@@ -195,6 +198,7 @@ impl<'a> Head<'a> {
             members: Vec::new(),
             parents: BTreeSet::new(),
             sequels: Vec::new(),
+            stashes: Vec::new(),
             shown: 0,
             last_rewriter: 0,
             is_adjourning: false,
@@ -314,6 +318,7 @@ impl<'a> Head<'a> {
                 self.sequels.push(sequel);
             }
             Event::Up(machine, Up::Picture(json)) => self.handle_picture(machine, json.into_vec()),
+            Event::Up(_, Up::Stash(path)) => self.stashes.push(path.into()),
             Event::Up(_, Up::Members(machines)) => self.members = machines,
             Event::Up(_, Up::Ended(ending, json)) => self.handle_end(ending, json),
             Event::Gone(machine) => {

@@ -71,6 +71,14 @@ pub fn serve(term: Term) -> Option<Picture> {
     machine.nodes?.kill()
 }
 
+/// For all that the job has changed since its checkpoint, or that going back has.
+fn renew_caches(Heritage { undo, .. }: &Heritage) {
+    let names = undo
+        .records()
+        .filter_map(|it| if let Record::Name(place, _) = it { Some(place.path()) } else { None });
+    files::caches::renew(BTreeSet::from_iter(names));
+}
+
 /// Takes what was waited for, unless the job ended first.
 fn unless_ended<T>(found: Result<Option<T>, Over>) -> Result<T, Failure> {
     found?.ok_or_else(|| Failure::Obstacle(restart::HAS_ENDED.into()))
@@ -176,7 +184,7 @@ impl Machine {
     }
 
     /// Syncs what has been changed here since the last checkpoint, begins the `next` interval of the undo log, and gives
-    /// those names. Without `--data`, only a shared file system is flushed, so that other machines see the same.
+    /// those names. Without `--data`, only a file system that may be shared is flushed, so that other machines see the same.
     fn sync_changes(&self, next: Option<CheckpointId>) -> Result<BTreeSet<Place>, Failure> {
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         let recorder = term.with(|state| state.run.workers.recorder.clone())?;
@@ -200,7 +208,7 @@ impl Machine {
         let mut places = places.take().expect("it has been recovered");
         self.settle_aside(&places, next.is_none());
         places.retain(|place| place.disks.is_none_or(|disks| disks == term.me().disks));
-        let unsynced = places.iter().filter(|place| durable || place.disks.is_none());
+        let unsynced = places.iter().filter(|place| durable || !files::is_local(place.path()));
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
         if let Some(since) = lacks_names_since.filter(|_| durable) {
             files::sync_all_disks(&self.known_paths(&places)?, since).map_err(Failure::Obstacle)?;
@@ -357,6 +365,7 @@ impl Host for Machine {
             // The files are looked at after this, since they may change during a long wait.
             self.guards = self.await_locks(heritage)?;
         }
+        renew_caches(heritage);
         let lost = files::claims::lost_to_others(&heritage.undo, term.me(), &incarnation.members);
         term.with(|state| state.logic.unmade.extend(lost))?;
         self.survey = Some(Survey::begin(heritage, incarnation, term.me(), term.rules().is_resuming));
@@ -366,6 +375,8 @@ impl Host for Machine {
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         let (Some(survey), incarnation) = (&self.survey, &self.term.incarnation) else { return Ok(()) };
         let is_trusted = self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some();
+        // Only now have the workers of every member ended, and so flushed their writes.
+        renew_caches(heritage);
         let verify = || {
             let duty = survey.conclude(heritage)?;
             let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
@@ -415,6 +426,19 @@ impl Host for Machine {
         crate::heap::trim();
     }
 
+    fn check_workers(&self, heritage: &Heritage, shares: &[Arc<Share>]) -> Result<(), Failure> {
+        let logged = BTreeSet::from_iter(heritage.undo.places().into_iter().map(|it| it.path));
+        let stays = |path: &std::ffi::OsStr| {
+            !std::path::Path::new(path).ancestors().any(|it| logged.contains(it.as_os_str()))
+        };
+        let mut workers =
+            shares.iter().flat_map(|share| share.processes.keys().map(move |&worker| (worker, share)));
+        let checked = workers.try_for_each(|(worker, share)| {
+            process::check_backing(&process::blueprint(worker, share), stays)
+        });
+        checked.map_err(|what| Failure::Obstacle(format!("{what} on {}", self.term.host(self.term.me()))))
+    }
+
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure> {
         self.survey = None;
         let (term, duty) = (&self.term, std::mem::take(&mut self.duty));
@@ -423,8 +447,9 @@ impl Host for Machine {
         let was_there = aside.path().exists();
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
         let users = Users::new(&heritage.undo, &is_own);
+        // The checkpoint may have taken long to copy.
+        files::caches::renew(duty.paths());
         if !self.trusts_written(heritage) {
-            // The checkpoint may have taken long to copy.
             files::check_others(&duty, &users, &guards).map_err(Failure::Obstacle)?;
         }
         let undoing = Undoing::new(&duty, &users, &aside);
@@ -451,14 +476,23 @@ impl Host for Machine {
         files::sync(duty.paths().filter(|_| durable), durable).map_err(Failure::Obstacle)
     }
 
+    fn remove_void_stashes(&mut self) -> Result<(), Over> {
+        self.term
+            .with(|state| std::mem::take(&mut state.void_stashes))
+            .map(|void| files::stash::remove(&void))
+    }
+
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {
         (self.guards, self.survey) = Default::default();
         let term = &self.term;
         let (interval, setting, disks) =
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
         let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
-        let recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
-        let log = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.clone()))?;
+        let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
+        recorder.stashes.are_durable = term.warden.folder.is_some();
+        let heritage = term.with(|state| state.logic.heritage.clone())?;
+        heritage.iter().for_each(renew_caches);
+        let log = heritage.map(|it| it.undo);
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
         term.with(|state| {

@@ -11,6 +11,9 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
     let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;
     uncopied.into_iter().for_each(|file| recorder.uncopied.add(file));
     let records = finds(&mut recorder);
+    for path in recorder.stashes.take_new() {
+        term.warden.note_stash(recorder.interval, path);
+    }
     complete(term.log(recorder.interval, records))?;
     recorder.note_logged();
     Ok(recorder.is_settled())

@@ -41,6 +41,19 @@ pub fn hash_of(path: &OsStr) -> io::Result<[u8; 32]> {
     hash_of_part(path, 0, usize::MAX)
 }
 
+/// Fails if a file that a process had mapped has changed, among those that are `chosen`.
+pub fn check_backing(blueprint: &Blueprint, chosen: impl Fn(&OsStr) -> bool) -> Result<(), String> {
+    for mapping in &blueprint.mappings {
+        if let Backing::File { path, offset, hash, .. } = &mapping.backing
+            && chosen(path)
+            && hash_of_part(path, *offset, mapping.range.len()).ok() != Some(*hash)
+        {
+            return Err(format!("{} has changed", path.display()));
+        }
+    }
+    Ok(())
+}
+
 /// A hash of those of these bytes that a file has, or of all of a program or library. It is worked out once for each version of the file.
 pub fn hash_of_part(path: &OsStr, offset: u64, length: usize) -> io::Result<[u8; 32]> {
     static KNOWN: Mutex<BTreeMap<[i64; 7], [u8; 32]>> = Mutex::new(BTreeMap::new());

@@ -3,6 +3,7 @@
 //! There is one lock. Those who work for an incarnation wait on it in plain, blocking code, and every wait ends with
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
+use super::files::stash;
 use super::folder::Folder;
 use super::network::Network;
 use super::relay::Relay;
@@ -20,7 +21,9 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules, Saved};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
+use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -40,6 +43,8 @@ pub struct Warden {
     pub folder: Option<Folder>,
     /// Held, before the state's lock, while the undo log or the heritage is changed both there and in memory.
     journal: Mutex<()>,
+    /// The stashes that it has made, each with its interval. The log may never hear of one.
+    stashes: Mutex<Vec<(restart::CheckpointId, PathBuf)>>,
     started: Instant,
     state: Mutex<State>,
     changed: Condvar,
@@ -50,6 +55,8 @@ pub struct State {
     pub run: Run,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
+    /// The stashes that its last commit has made void.
+    pub void_stashes: BTreeSet<PathBuf>,
     /// When a SIGTERM first reached this warden or a worker of its, since boot.
     signalled: Option<Duration>,
     /// When the head said that it has had one, likewise.
@@ -97,6 +104,7 @@ impl Warden {
             logic,
             run: Run::default(),
             leftovers: None,
+            void_stashes: BTreeSet::new(),
             signalled: None,
             asked_to_stop: None,
             is_machine_signalled: false,
@@ -110,6 +118,7 @@ impl Warden {
             report,
             folder,
             journal: Mutex::new(()),
+            stashes: Mutex::default(),
             started: Instant::now(),
             state,
             changed,
@@ -132,6 +141,23 @@ impl Warden {
     /// Kills what the program had left running at an end that no longer stands.
     pub fn end_leftovers(&self) {
         self.with(|state| state.leftovers.take()).into_iter().for_each(Leftovers::end);
+    }
+
+    /// To be told of each stash that it makes. A head removes those if the job is interrupted.
+    pub fn note_stash(&self, interval: restart::CheckpointId, path: PathBuf) {
+        if self.streams == Streams::Heads && self.folder.is_none() {
+            tell(&Up::Stash(path.clone().into()));
+        }
+        self.stashes.lock().expect("a panic aborts").push((interval, path));
+    }
+
+    /// Removes the stashes of a job that has ended, unless it may be resumed.
+    pub fn remove_stashes(&self) {
+        if self.folder.is_none() {
+            let named = self.lock().logic.heritage.as_ref().map(|it| it.undo.stashes());
+            stash::remove(named.iter().flatten());
+            stash::remove(self.stashes.lock().expect("a panic aborts").iter().map(|it| &it.1));
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -418,12 +444,18 @@ impl Driver for Term {
 
     fn commit(&self) -> Result<Result<(), String>, Over> {
         let _journal = self.lock_journal();
-        let heritage = self.change(|state| {
+        let (heritage, checkpoint, mut void) = self.change(|state| {
+            let earlier = state.heritage.as_ref().map(|it| it.undo.stashes()).unwrap_or_default();
             let heritage = state.commit();
-            self.warden.folder.as_ref().map(|_| heritage.clone())
+            let void = &earlier - &heritage.undo.stashes();
+            (self.warden.folder.as_ref().map(|_| heritage.clone()), heritage.manifest.resumes_from(), void)
         })?;
         let keep = |heritage| self.write(|folder| folder.keep_heritage(&self.incarnation, &heritage));
-        Ok(heritage.map_or(Ok(()), keep))
+        Ok(heritage.map_or(Ok(()), keep).inspect(|()| {
+            let mut own = self.warden.stashes.lock().expect("a panic aborts");
+            void.extend(own.extract_if(.., |it| it.0 < checkpoint).map(|it| it.1));
+            self.warden.lock().void_stashes.append(&mut void);
+        }))
     }
 
     fn keep(&self, entry: Entry) -> Result<(), String> {

@@ -63,6 +63,8 @@ pub enum Up {
     /// The answer to [`Down::Query`], as JSON. It is empty if this warden has none.
     Picture(ByteBuf),
     Beat,
+    /// This file is to be removed when the job has ended.
+    Stash(std::ffi::OsString),
     /// The machines of the last incarnation, whose last errors may still be on their way.
     Members(Vec<u16>),
     /// With the job's last picture, as JSON.

@@ -91,6 +91,9 @@ pub fn run(
         warden.end_leftovers();
     }
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
+    if !has_left {
+        warden.remove_stashes();
+    }
     if has_left && ending.status != 0 && dismissals::is_dismissed(&warden) {
         ending = Ending {
             status: 0,

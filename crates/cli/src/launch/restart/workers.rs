@@ -1,6 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
-use super::files::{Recorder, looks, own, resolve};
+use super::files::{Recorder, claims, inodes, looks, own, resolve};
 use super::inquiries;
 use super::logging::record;
 use super::network::ACCEPT_GAP;
@@ -12,7 +12,7 @@ use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
 use lockclock_sys::descendants::{children, children_of};
-use lockclock_sys::warden::{self, Backing, Change, FromWorker, Name, ToWorker, encode};
+use lockclock_sys::warden::{self, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::Pid;
@@ -101,11 +101,19 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let write = |change: Change, writer| {
         let bytes =
             if let Change::Bytes(file, bytes) = &change { Some((*file, bytes.clone())) } else { None };
-        let is_settled = record(term, |recorder| recorder.prepare_burst(id, pid, change, writer))?;
+        let file =
+            if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
+        let mut needs_flush = false;
+        let is_settled = record(term, |recorder| {
+            let records = recorder.prepare_burst(id, pid, change, writer);
+            needs_flush = file.is_some_and(|file| recorder.needs_flush(pid, file));
+            records
+        })?;
         if let Some((file, bytes)) = bytes {
             record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
         }
-        grant().map(|()| is_settled)
+        let answer = if needs_flush { ToWorker::Flush } else { ToWorker::Lease }(await_lease(term)?);
+        warden::send(socket, &encode(&answer)).map(|()| is_settled).map_err(|_| Over)
     };
     let (machine, founder) = term.command();
     let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
@@ -146,6 +154,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 settle(is_settled)?;
             }
             FromWorker::Attempt { number, change, can_mark } => {
+                let can_mark = can_mark
+                    && !matches!(&change, Change::Directory(name) if resolve(pid, name).is_some_and(|it| claims::loses_setgid(&it)));
                 let (attempt, mut is_marked) = (Attempt { connection, number }, false);
                 let (_, lease) = while_unmade(term, attempt, |recorder| {
                     let mut records = recorder.prepare_attempt(attempt, id, pid, change);
@@ -186,6 +196,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     copies.map(|(place, inode)| (place.path.clone(), inode)).collect()
                 })?;
                 warden::send(socket, &encode(&ToWorker::Copies(copies))).map_err(|_| Over)?
+            }
+            FromWorker::AskInodes => {
+                let all = term.with(|state| {
+                    Vec::from_iter(state.logic.heritage.iter().flat_map(|it| it.undo.renumberings()).cloned())
+                })?;
+                warden::send(socket, &encode(&ToWorker::Inodes(inodes::shown(&all)))).map_err(|_| Over)?
             }
             FromWorker::Drawn(number, has_ended) => {
                 record(term, |_| vec![Record::Drawn(draw(number, has_ended))]).and_then(|_| grant())?
@@ -303,13 +319,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     };
     let (mut blueprint, host) = (process::blueprint(id, &share), term.host(term.warden.me));
     let stop = |what| term.stop(format!("the job cannot go back to its checkpoint: {what} on {host}"));
-    for mapping in &blueprint.mappings {
-        if let Backing::File { path, offset, hash, .. } = &mapping.backing
-            && process::hash_of_part(path, *offset, mapping.range.len()).ok() != Some(*hash)
-        {
-            return Err(stop(format!("{} has changed", path.display())));
-        }
-    }
+    process::check_backing(&blueprint, |_| true).map_err(stop)?;
     let vdso = vdso::transplant(&mut blueprint, process::kernels_ranges(pid).map_err(|_| Over)?)
         .map_err(|error| stop(format!("another kernel's vDSO cannot be read ({error})")))?;
     send(&encode(&ToWorker::Become(blueprint)))?;

@@ -1,7 +1,7 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
 use super::file_locks::Locks;
-use super::proofs::Proof;
+use super::proofs::{KnownCopies, Proof};
 use super::removed::Removed;
 use super::spooled::Spooled;
 use crate::base::context::{MAIN, is_rank};
@@ -11,6 +11,7 @@ use crate::remote::descriptors;
 use crate::remote::identity::Identity;
 use crate::restart::aliases::{self, Numbers};
 use crate::restart::inherited::{self, identity, open_files};
+use crate::restart::inodes;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::warden::NODES_FILES;
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
@@ -142,7 +143,9 @@ impl Descriptors {
                         false => Proof::of(number, &status, &path, &locks),
                     },
                     twin: any_twin,
-                    numbers: kind.is_file().then(|| aliases::shown((status.st_dev, status.st_ino))),
+                    numbers: kind
+                        .is_file()
+                        .then(|| aliases::shown(inodes::shown((status.st_dev, status.st_ino)))),
                     given: given_as(number, &status),
                     path: in_own_terms(path),
                     flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
@@ -174,7 +177,7 @@ impl Descriptors {
         &self,
         own: &mut [RawFd],
         is_same_command: bool,
-        is_resumed: bool,
+        known: &KnownCopies,
     ) -> io::Result<Vec<(OsString, [u64; 2])>> {
         inherited::note();
         let needed = self.0.iter().map(|it| it.0).collect();
@@ -222,7 +225,7 @@ impl Descriptors {
                     {
                         copies.push((OsStr::from_bytes(path.to_bytes()).into(), [old.inode, now.st_ino]));
                     }
-                    renumbered.extend(numbers.map(|then| ((now.st_dev, now.st_ino), then)));
+                    renumbered.extend(numbers.map(|then| (inodes::shown((now.st_dev, now.st_ino)), then)));
                     aside(file.as_fd())?
                 }
                 Source::Removed(removed) => {
@@ -241,7 +244,7 @@ impl Descriptors {
                 // Whoever has had the lock meanwhile may have changed the file.
                 Source::Path { path, offset, proof, given, .. } => locks
                     .take_again(*number, given.is_some())
-                    .and_then(|()| proof.check(borrow(*number), path, *offset, is_resumed))
+                    .and_then(|()| proof.check(borrow(*number), path, *offset, known))
                     .map_err(|error| complain(format!("{}: {error}", path.to_string_lossy())))?,
                 Source::SameAs(_) => {}
                 _ => locks.take_again(*number, true)?,

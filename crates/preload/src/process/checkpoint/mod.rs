@@ -10,7 +10,7 @@ use crate::base::context::{MAIN, in_program, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
-use crate::restart::{former_ids, inherited, termination};
+use crate::restart::{former_ids, inherited, inodes, termination};
 use crate::services::mappings;
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
@@ -42,6 +42,7 @@ pub fn greet() {
         let Err(error) = script::run(&blueprint, handover.0, &encode(&handover));
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
+    inodes::learn(CONTROL.load(Relaxed));
     inherited::note();
     inherited::note_command(command);
     crate::restart::effects::HIDES.set(hides);
@@ -183,13 +184,17 @@ fn come_back(
     let (control, door, line, command, hides): (RawFd, String, String, String, bool) =
         script::take_handover();
     crate::restart::effects::HIDES.set(hides);
-    let is_resumed = inherited::is_resumed_by(&command);
+    let ToWorker::Copies(put_back) = ask(control, &encode(&FromWorker::AskCopies)) else {
+        unreachable!("there is no other answer")
+    };
+    let known = proofs::KnownCopies { is_resumed: inherited::is_resumed_by(&command), put_back };
+    inodes::learn(control);
     let is_same_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // Closing their files would drop the record locks that the descriptors are about to take.
     let viewed = views.map_or(Ok(Vec::new()), mappings::Saved::restore);
     // The first number in a line's description is no descriptor.
-    let restored = descriptors.restore(&mut numbers[1..], is_same_command, is_resumed);
+    let restored = descriptors.restore(&mut numbers[1..], is_same_command, &known);
     let restored = restored.and_then(|copies| Ok([copies, viewed?].concat()));
     let copies =
         restored.and_then(|copies| surroundings.restore().map(|()| copies)).unwrap_or_else(|error| {

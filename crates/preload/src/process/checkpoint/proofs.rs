@@ -7,7 +7,7 @@ use lockclock_sys::file_locks::FileLock;
 use lockclock_sys::warden::is_installed;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, OsStr, OsString};
 use std::hash::BuildHasher;
 use std::io;
 use std::os::fd::{BorrowedFd, RawFd};
@@ -24,11 +24,25 @@ pub enum Proof {
         times: [(i64, u64); 2],
         sample: u64,
     },
-    /// A mapping knows its file by this, and keeps a descriptor of it. For a job that resumes, a copy with this length and
-    /// this second of modification will do.
+    /// A mapping knows its file by this, and keeps a descriptor of it. A copy of this length will do if it has been put back, or if the
+    /// job resumes and it has this second of modification.
     Identity(Identity, (i64, i64)),
     /// A hash of the names that a directory has yet to give. Those that were put back may have other places.
     Entries(u64),
+}
+
+/// Which other files may stand for those that a process had mapped.
+pub struct KnownCopies {
+    /// The job resumes, so the user may have copied any.
+    pub is_resumed: bool,
+    /// Those that going back has made anew, each with its old inode and its new.
+    pub put_back: Vec<(OsString, [u64; 2])>,
+}
+
+impl KnownCopies {
+    fn has(&self, path: &CStr, inode: u64) -> bool {
+        self.put_back.iter().any(|(name, [_, new])| name.as_bytes() == path.to_bytes() && *new == inode)
+    }
 }
 
 impl Proof {
@@ -73,7 +87,7 @@ impl Proof {
     }
 
     /// Fails unless the program can go on with this file, at this offset.
-    pub fn check(&self, file: BorrowedFd, path: &CStr, offset: u64, is_resumed: bool) -> io::Result<()> {
+    pub fn check(&self, file: BorrowedFd, path: &CStr, offset: u64, known: &KnownCopies) -> io::Result<()> {
         let (refusal, now) = (|why| Err(io::Error::other(why)), fstat(file)?);
         match *self {
             // Other programs may append to a log too.
@@ -86,7 +100,8 @@ impl Proof {
             {
                 return refusal("it was being read or was locked, and has been changed or replaced since");
             }
-            Self::Identity(_, likeness) if is_resumed && (now.st_size, now.st_mtime) == likeness => {}
+            Self::Identity(_, likeness) if known.is_resumed && (now.st_size, now.st_mtime) == likeness => {}
+            Self::Identity(_, (length, _)) if known.has(path, now.st_ino) && now.st_size == length => {}
             Self::Identity(identity, _) if Identity::of(file)? != identity => {
                 return refusal(
                     "it is mapped, and is not the same file: it has been removed or replaced since, is on each machine's own disk, \

@@ -85,6 +85,7 @@ pub(super) fn notify(message: &FromWorker) {
 pub(super) enum Verdict {
     MayBeMade,
     IsToBeMarked,
+    IsToBeFlushed,
     IsMade,
     IsHidden,
 }
@@ -101,6 +102,7 @@ pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
     match query(message) {
         ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
         ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
+        ToWorker::Flush(end) => until(end, Verdict::IsToBeFlushed),
         ToWorker::Made => Verdict::IsMade,
         ToWorker::Hidden => Verdict::IsHidden,
         _ => unreachable!("there is no other answer"),

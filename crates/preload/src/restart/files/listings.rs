@@ -1,8 +1,9 @@
-//! Listing a directory as it was: without what others have added, and with what they have removed.
+//! Listing a directory as it was: without what others have added, and with what they have removed. No stash is ever listed.
 
 use crate::base::context::ProcessWide;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::dirent64;
+use lockclock_sys::warden::STASH_PREFIX;
 use rustix::fs::tell;
 use rustix::io::Errno;
 use std::collections::BTreeMap;
@@ -34,7 +35,7 @@ pub(super) fn go_on(call: SystemCall) -> Result<usize, Errno> {
         let filled = call.make_raw()?;
         let Some(buffer) = call.places(1).next() else { return Ok(filled) };
         let kept = LISTINGS.with(|all| match all.get_mut(&file) {
-            None => Ok(filled),
+            None => Ok(leave_out(&mut buffer[..filled], &Changes::new())),
             Some(changes) if filled > 0 => Ok(leave_out(&mut buffer[..filled], changes)),
             Some(changes) => add_removed(buffer, changes, tell(borrow(file))?),
         })?;
@@ -50,7 +51,9 @@ fn leave_out(entries: &mut [u8], changes: &Changes) -> usize {
     while start < entries.len() {
         let length = usize::from(u16::from_ne_bytes([entries[start + LENGTH], entries[start + LENGTH + 1]]));
         let name = CStr::from_bytes_until_nul(&entries[start + NAME..]).expect("the kernel ends each name");
-        if !changes.contains_key(OsStr::from_bytes(name.to_bytes())) {
+        if !name.to_bytes().starts_with(STASH_PREFIX.as_bytes())
+            && !changes.contains_key(OsStr::from_bytes(name.to_bytes()))
+        {
             entries.copy_within(start..start + length, kept);
             kept += length;
         }

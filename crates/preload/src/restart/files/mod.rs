@@ -17,7 +17,7 @@ pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
 
 use super::{
-    close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
+    close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
@@ -53,13 +53,15 @@ impl SystemCall {
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
-        if is_walk(self) { folders::follow(self, make) } else { make(self) }
+        let result = if is_walk(self) { folders::follow(self, make) } else { make(self) };
+        // SAFETY: it has succeeded.
+        result.inspect(|_| unsafe { inodes::renumber(self) })
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call)
+    needs_care(call) || is_walk(call) || looks::concerns(call) || inodes::concerns(call)
 }
 
 fn is_walk(call: SystemCall) -> bool {
@@ -142,14 +144,14 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
-            Some(Verdict::MayBeMade) => marked = None,
+            Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        let mut result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
         if let Some(write) = write {
-            runtime::privately(|| write.conclude(result));
+            result = runtime::privately(|| write.conclude(result));
         }
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));

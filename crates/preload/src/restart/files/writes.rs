@@ -18,6 +18,7 @@ pub(super) struct Write {
     /// The descriptor's offset as it has been announced, if the call writes there.
     offset: Option<u64>,
     address: Option<u64>,
+    is_to_be_flushed: bool,
 }
 
 impl Write {
@@ -29,16 +30,25 @@ impl Write {
         };
         let offset = start.filter(|_| call.target().is_some_and(|it| it.offset.is_none()));
         let has_buffer = file.is_some() && [SYS_write, SYS_pwrite64].contains(&call.number);
-        Self { file, offset, address: has_buffer.then_some(call.arguments[1] as u64) }
+        Self {
+            file,
+            offset,
+            address: has_buffer.then_some(call.arguments[1] as u64),
+            is_to_be_flushed: false,
+        }
     }
 
-    pub(super) fn announce(&self, change: Change) -> Verdict {
+    pub(super) fn announce(&mut self, change: Change) -> Verdict {
         let writer =
             Writer { thread: own_thread(), address: self.address, may_have_locks: locks::has_asked() };
-        ask_for_lease(&FromWorker::Write(change, writer))
+        let verdict = ask_for_lease(&FromWorker::Write(change, writer));
+        self.is_to_be_flushed = matches!(verdict, Verdict::IsToBeFlushed);
+        verdict
     }
 
-    pub(super) fn conclude(self, result: Result<usize, Errno>) {
+    /// Gives the call's result, or the error of sending its bytes, which no later call would report.
+    pub(super) fn conclude(self, result: Result<usize, Errno>) -> Result<usize, Errno> {
+        let flushed = self.file.filter(|_| self.is_to_be_flushed && result.is_ok()).map_or(Ok(0), flush);
         let outcome = |file| {
             let status = fstat(borrow(file)).ok()?;
             let time = |seconds: i64, rest| {
@@ -54,5 +64,13 @@ impl Write {
             })
         };
         notify(&FromWorker::Wrote(own_thread(), self.file.and_then(outcome)));
+        flushed.and(result)
     }
+}
+
+/// Sends a file's server what this machine has written, and does not wait for its disk.
+fn flush(file: RawFd) -> Result<usize, Errno> {
+    let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: it takes no pointer.
+    unsafe { SystemCall::new(SYS_sync_file_range, [file as usize, 0, 0, flags as usize]) }.make_raw()
 }

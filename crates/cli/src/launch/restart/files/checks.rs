@@ -3,13 +3,13 @@
 use super::aside::ChildTimes;
 use super::guards::Guards;
 use super::owners::Owners;
-use super::recorder::PIECE_BYTES;
+use super::stash::MAX_RUN_BYTES;
 use super::survey::Duty;
 use super::uncopied::reach;
 use super::users::Users;
-use super::{birth_of, foreign, look, room};
+use super::{birth_of, foreign, look, room, stash};
 use crate::launch::restart::process::hash_of;
-use lockclock_protocol::restart::{Peer, Place, Record, UndoLog, Was};
+use lockclock_protocol::restart::{OldBytes, Peer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -130,7 +130,11 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     let mut pieces = BTreeMap::<&Path, Vec<Range<u64>>>::new();
     for record in &duty.records {
         if let Record::Bytes(place, offset, bytes, _) = record {
-            pieces.entry(place.path()).or_default().push(*offset..offset + bytes.len() as u64);
+            if let OldBytes::Stashed { .. } = bytes {
+                stash::load(bytes)
+                    .map_err(|why| format!("{} cannot be put back: {why}", place.path().display()))?;
+            }
+            pieces.entry(place.path()).or_default().push(*offset..offset + bytes.length());
         }
     }
     let rewritten = duty.rewritten();
@@ -172,7 +176,7 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
                 }
             }
             Record::Bytes(place, offset, bytes, _) => {
-                pieces.entry(place.path()).or_default().push((*offset, &bytes[..]))
+                pieces.entry(place.path()).or_default().push((*offset, bytes))
             }
             _ => {}
         }
@@ -192,17 +196,21 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
 }
 
 /// Whether a file has nothing but holes and these pieces, as when an earlier attempt to go back has been cut short.
-fn is_partly_put_back(path: &Path, pieces: &[(u64, &[u8])]) -> io::Result<bool> {
+fn is_partly_put_back(path: &Path, pieces: &[(u64, &OldBytes)]) -> io::Result<bool> {
     let (file, mut now) = (File::open(path)?, Vec::new());
-    for offset in (0..file.metadata()?.len()).step_by(PIECE_BYTES as usize) {
+    for offset in (0..file.metadata()?.len()).step_by(MAX_RUN_BYTES as usize) {
         now.clear();
-        (&file).take(PIECE_BYTES).read_to_end(&mut now)?;
-        let olds = Vec::from_iter(pieces.iter().filter(|it| it.0 == offset).map(|it| it.1));
-        if !now
+        (&file).take(MAX_RUN_BYTES).read_to_end(&mut now)?;
+        for &(start, old) in pieces
             .iter()
-            .enumerate()
-            .all(|(at, byte)| *byte == 0 || olds.iter().any(|old| old.get(at) == Some(byte)))
+            .filter(|(start, old)| *start < offset + MAX_RUN_BYTES && offset < start + old.length())
         {
+            let old = stash::load(old)?;
+            let overlap = now.iter_mut().skip(start.saturating_sub(offset) as usize);
+            let pairs = overlap.zip(&old[offset.saturating_sub(start) as usize..]);
+            pairs.filter(|(now, old)| *now == *old).for_each(|(explained, _)| *explained = 0);
+        }
+        if now.iter().any(|&byte| byte != 0) {
             return Ok(false);
         }
     }

@@ -8,6 +8,18 @@ use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::CLAIM_MARK;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Whether taking the mark off a new directory of this name would take its inherited setgid bit too. Linux clears that at any `chmod`
+/// by a user who is not in its group.
+pub fn loses_setgid(path: &Path) -> bool {
+    use rustix::process::{getegid, geteuid, getgroups};
+    let is_member = |group| {
+        getegid().as_raw() == group || getgroups().is_ok_and(|all| all.iter().any(|it| it.as_raw() == group))
+    };
+    let parent = path.parent().and_then(|it| it.metadata().ok());
+    parent.is_some_and(|it| it.mode() & libc::S_ISGID != 0 && !geteuid().is_root() && !is_member(it.gid()))
+}
 
 /// The attempts whose outcome the log lacks, and whose names another program has taken.
 pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {

@@ -12,8 +12,8 @@
 use super::aside::ChildTimes;
 use super::names::is_posix;
 use super::survey::Duty;
-use super::{birth_of, look, versions};
-use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Record, Stamp, Was};
+use super::{birth_of, look, stash, versions};
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, OldBytes, Record, Stamp, Was};
 use rangemap::RangeSet;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -197,7 +197,7 @@ fn is_rest_unchanged(
     file: &File,
     now: &Stamp,
     history: &History,
-    pieces: &[(u64, &[u8])],
+    pieces: &[(u64, &OldBytes)],
 ) -> io::Result<bool> {
     for gap in history.written.gaps(&(history.first_length.min(now.length)..now.length)) {
         if !is_blank(file, gap)? {
@@ -205,7 +205,9 @@ fn is_rest_unchanged(
         }
     }
     for &(offset, old) in pieces {
-        for gap in history.written.gaps(&(offset..offset + old.len() as u64)) {
+        let gaps = Vec::from_iter(history.written.gaps(&(offset..offset + old.length())));
+        let old = if gaps.is_empty() { continue } else { stash::load(old)? };
+        for gap in gaps {
             let old = &old[(gap.start - offset) as usize..(gap.end - offset) as usize];
             if read_padded(file, gap.start, gap.end - gap.start)? != old {
                 return Ok(false);
@@ -274,11 +276,11 @@ pub fn check(duty: &Duty) -> Result<(), String> {
     let mut at_stake = duty.rewritten();
     at_stake.extend(duty.earliest().into_iter().filter(|it| !matches!(it.1, Was::File(..))).map(|it| it.0));
     let ledger = audit(duty, &at_stake)?;
-    // Only the earliest piece counts, and only while its file has kept its name.
-    let mut pieces = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for record in duty.records.iter().rev() {
+    // A piece counts only while its file has kept its name.
+    let mut pieces = BTreeMap::<_, Vec<_>>::new();
+    for record in &duty.records {
         if let Record::Bytes(place, offset, bytes, inode) = record {
-            pieces.entry((place.path(), *inode)).or_default().insert(*offset, &bytes[..]);
+            pieces.entry((place.path(), *inode)).or_default().push((*offset, bytes));
         }
     }
     for record in &duty.records {
@@ -293,12 +295,10 @@ pub fn check(duty: &Duty) -> Result<(), String> {
         // Opening it makes a file server's client ask for the present time and length.
         let file = File::open(path)?;
         let now = stamp_of(&file.metadata()?);
-        let pieces = Vec::from_iter(
-            pieces.get(&(path, now.birth.inode)).into_iter().flatten().map(|(at, old)| (*at, *old)),
-        );
+        let pieces = pieces.get(&(path, now.birth.inode)).map_or(&[][..], Vec::as_slice);
         let ranges = ledger.history(&now).filter(|_| now.length > 0 && !duty.has_spawned() && is_posix(path));
         Ok((ledger.is_as_left(path, &now) || ledger.may_have_been_written(path, &file, &now)?)
-            && ranges.map_or(Ok(true), |history| is_rest_unchanged(&file, &now, history, &pieces))?)
+            && ranges.map_or(Ok(true), |history| is_rest_unchanged(&file, &now, history, pieces))?)
     };
     for path in at_stake {
         let verdict = is_jobs(path).or_else(|error: io::Error| match (error.kind(), look(path)) {

@@ -59,7 +59,10 @@ pub fn list(path: &Path) -> io::Result<BTreeMap<OsString, u8>> {
     for entry in Dir::new(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)? {
         let entry = entry?;
         let (name, kind) = (OsStr::from_bytes(entry.file_name().to_bytes()), entry.file_type().as_raw_mode());
-        if name != "." && name != ".." {
+        if name != "."
+            && name != ".."
+            && !name.as_bytes().starts_with(lockclock_sys::warden::STASH_PREFIX.as_bytes())
+        {
             entries.insert(
                 name.into(),
                 if kind == libc::S_IFMT { libc::DT_UNKNOWN } else { (kind >> KIND_SHIFT) as u8 },

@@ -5,12 +5,14 @@
 
 mod appends;
 mod aside;
+pub mod caches;
 mod checks;
 pub mod claims;
 mod durable;
 mod foreign;
 pub mod given;
 pub mod guards;
+pub mod inodes;
 mod inputs;
 mod links;
 pub mod locks;
@@ -21,6 +23,7 @@ mod owners;
 mod recorder;
 mod room;
 mod sight;
+pub mod stash;
 mod survey;
 mod traces;
 mod traits;
@@ -35,7 +38,7 @@ pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify
 pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::check_inputs;
 pub use links::check_links;
-pub use names::resolve;
+pub use names::{is_local, resolve};
 pub use recorder::Recorder;
 pub use survey::{Duty, STARTED, Survey};
 pub use undoing::{Undoing, copies};

@@ -35,6 +35,13 @@ pub fn is_posix(path: &Path) -> bool {
     is_local(path) || kind_of(path).is_some_and(|kind| SHARED_KINDS[..5].contains(&kind))
 }
 
+/// Whether it is on a kind that keeps writes in a machine's cache, and takes them whenever they come: NFS, SMB or FUSE. The servers of
+/// the others turn away a machine that they have given up.
+pub fn takes_late_writes(path: &Path) -> bool {
+    kind_of(path)
+        .is_some_and(|kind| [0x6969, 0xff53_4d42, 0xfe53_4d42, libc::FUSE_SUPER_MAGIC].contains(&kind))
+}
+
 /// The kind of the file system that it is on.
 fn kind_of(path: &Path) -> Option<i64> {
     path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type)

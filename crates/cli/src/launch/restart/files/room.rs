@@ -2,7 +2,8 @@
 
 use super::survey::Duty;
 use super::{birth_of, look};
-use lockclock_protocol::restart::{Record, Was};
+use lockclock_protocol::restart::{OldBytes, Record, Was};
+use rangemap::RangeSet;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,11 +45,11 @@ fn has_room(directory: &Path, bytes: u64) -> io::Result<bool> {
 /// Fails unless all that must come back fits, once what the job has added is gone.
 pub fn check(duty: &Duty) -> Result<(), String> {
     let (earliest, mut moved, mut pieces) =
-        (duty.earliest(), BTreeSet::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
-    for record in duty.records.iter().rev() {
+        (duty.earliest(), BTreeSet::new(), BTreeMap::<_, RangeSet<_>>::new());
+    for record in &duty.records {
         match record {
-            Record::Bytes(place, offset, bytes, _) => {
-                _ = pieces.entry(place.path()).or_default().insert(*offset, bytes)
+            Record::Bytes(place, offset, old, _) if !matches!(old, OldBytes::Zeroes(_)) => {
+                pieces.entry(place.path()).or_default().insert(*offset..offset + old.length())
             }
             Record::Vacated { birth, .. } => _ = moved.insert(*birth),
             _ => {}
@@ -77,14 +78,8 @@ pub fn check(duty: &Duty) -> Result<(), String> {
         match was {
             Was::File(then, traits) if rewritten.contains(path) => {
                 let now = elsewhere.get(&traits.inode).copied().unwrap_or(now);
-                let missing = pieces
-                    .get(path)
-                    .into_iter()
-                    .flatten()
-                    .filter(|(_, old)| old.iter().any(|&byte| byte != 0));
-                let missing = missing.map(|(offset, old)| {
-                    (offset + old.len() as u64).min(*then).saturating_sub(now.max(*offset))
-                });
+                let missing = pieces.get(path).into_iter().flat_map(RangeSet::iter);
+                let missing = missing.map(|it| it.end.min(*then).saturating_sub(now.max(it.start)));
                 balance.needed += missing.sum::<u64>();
                 balance.freed += taken.min(now.saturating_sub(*then));
             }

@@ -134,7 +134,7 @@ pub fn sort_out(records: &mut Vec<Record>, log: &UndoLog) -> BTreeMap<PathBuf, U
         let Record::Bytes(place, offset, bytes, inode) = record else { continue };
         for file in by_inode.get(inode).into_iter().flatten().filter(|it| it.names.contains(place.path())) {
             records.push(Record::Bytes(file.place.clone(), *offset, bytes.clone(), *inode));
-            pieces.entry(file.place.path().into()).or_default().push(*offset..offset + bytes.len() as u64);
+            pieces.entry(file.place.path().into()).or_default().push(*offset..offset + bytes.length());
         }
     }
     files.retain(|path, file| reach(0, pieces.remove(path).unwrap_or_default()) < file.then);

@@ -9,8 +9,8 @@ use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
-use super::{birth_of, look, make_private_directory, traits};
-use lockclock_protocol::restart::{Birth, Failure, Over, Place, Record, UndoLog, Was};
+use super::{birth_of, look, make_private_directory, stash, traits};
+use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
 use rustix::io::Errno;
@@ -37,13 +37,25 @@ pub struct Undoing<'a> {
     owners: Owners<'a>,
     /// The error that has ended the last attempt.
     error: Cell<Option<Errno>>,
+    /// Whether any has failed or been cut short.
+    is_repeated: Cell<bool>,
 }
 
 impl<'a> Undoing<'a> {
     pub fn new(duty: &'a Duty, users: &'a Users, aside: &'a Aside) -> Self {
         let (children, owners) = (ChildTimes::of(&duty.records), Owners::of(&duty.records));
         let (earliest, rewritten) = (duty.earliest(), &duty.rewritten() | &removed_from_moved(duty));
-        Self { duty, users, aside, earliest, rewritten, children, owners, error: Cell::new(None) }
+        Self {
+            duty,
+            users,
+            aside,
+            earliest,
+            rewritten,
+            children,
+            owners,
+            error: Cell::new(None),
+            is_repeated: Cell::new(duty.is_begun),
+        }
     }
 
     /// Whether the last attempt has failed for a state of the disk or its server, which may pass.
@@ -77,6 +89,7 @@ impl<'a> Undoing<'a> {
             await_lease()?;
             change(path).map_err(|error| {
                 self.error.set(Errno::from_io_error(&error));
+                self.is_repeated.set(true);
                 Failure::Obstacle(format!("{} cannot be put back: {error}", path.display()))
             })
         };
@@ -190,8 +203,12 @@ impl<'a> Undoing<'a> {
             if let Record::Bytes(place, offset, bytes, _) = record
                 && let Some(length) = lengths.get(place.path())
             {
-                let bytes = &bytes[..bytes.len().min(length.saturating_sub(*offset) as usize)];
-                put_back(place.path(), &|path| refill(path, *offset, bytes, &self.owners))?;
+                put_back(place.path(), &|path| {
+                    let is_doubtful = self.is_repeated.get() && !matches!(bytes, OldBytes::Zeroes(_));
+                    let bytes = stash::load(bytes)?;
+                    let bytes = &bytes[..bytes.len().min(length.saturating_sub(*offset) as usize)];
+                    refill(path, *offset, bytes, &self.owners, is_doubtful)
+                })?;
             }
         }
         // A file server tells only now that it is full.
@@ -405,13 +422,16 @@ fn open_to_write(path: &Path, owners: &Owners) -> io::Result<File> {
     owners.check(path, &file.metadata()?).map(|()| file)
 }
 
-/// Writes only what differs. A file that was only renamed, or that the program failed to open, may be another user's.
-fn refill(path: &Path, offset: u64, bytes: &[u8], owners: &Owners) -> io::Result<()> {
+/// Writes only what differs: a file that was only renamed, or that the program failed to open, may be another user's. But what an
+/// earlier attempt `may_have_written` is written again where that is allowed, since its sync may have failed.
+fn refill(path: &Path, offset: u64, bytes: &[u8], owners: &Owners, may_have_written: bool) -> io::Result<()> {
     let mut now = vec![0; bytes.len()];
-    match File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes {
-        true => Ok(()),
-        false => open_to_write(path, owners)?.write_all_at(bytes, offset),
+    let is_same =
+        File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes;
+    if is_same && (!may_have_written || rustix::fs::access(path, Access::WRITE_OK).is_err()) {
+        return Ok(());
     }
+    open_to_write(path, owners)?.write_all_at(bytes, offset)
 }
 
 fn seal(path: &Path, was: &Was) -> io::Result<()> {

@@ -1,8 +1,9 @@
 //! The records of what lay under a name, and in a file, before it is changed.
 
 use super::{Known, Recorder, SavedPieces};
-use crate::launch::restart::files::{birth_of, foreign, look, traits};
-use lockclock_protocol::restart::{Record, Was};
+use crate::launch::restart::files::stash::MAX_RUN_BYTES;
+use crate::launch::restart::files::{birth_of, caches, foreign, look, names, traits};
+use lockclock_protocol::restart::{OldBytes, Place, Record, Was};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::fs::{self, File};
@@ -15,9 +16,11 @@ use std::sync::Arc;
 
 /// Files are recorded in pieces of this size.
 pub const PIECE_BYTES: u64 = 64 << 10;
-/// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
+/// Between two checkpoints, one machine puts so many old bytes in the log itself, and the rest in a [stash](super::super::stash).
+const UNSTASHED_BYTES: u64 = 128 << 20;
+/// Where it cannot, the log takes up to so many. Beyond that, the job cannot go back until the next checkpoint.
 const MAX_BYTES: u64 = 1 << 30;
-/// A file that is renamed is copied only while that leaves the rest of those for files that are overwritten or removed.
+/// A file that is renamed is copied only while no more than this has been.
 pub(super) const MAX_BYTES_FOR_MOVES: u64 = MAX_BYTES / 4 * 3;
 
 impl Recorder {
@@ -98,10 +101,50 @@ impl Recorder {
     }
 
     fn check(&mut self, path: &Path, saved: io::Result<()>) {
-        if let Err(error) = saved {
+        if let Err(error) = saved.and_then(|()| self.stashes.sync()) {
             self.give_up(format!("changed {}, of which no copy could be made ({error}),", path.display()));
-        } else if self.bytes > MAX_BYTES {
-            self.give_up(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
+        } else if self.unstashed_bytes > MAX_BYTES {
+            let size = MAX_BYTES >> 20;
+            self.give_up(format!(
+                "overwrote or removed more than {size} MB of files for which their disk had no room"
+            ));
+        }
+    }
+
+    /// Records the bytes that a file has from this offset on.
+    fn keep_bytes(&mut self, place: &Place, offset: u64, bytes: Vec<u8>, inode: u64) {
+        let length = bytes.len() as u64;
+        self.bytes += length;
+        let is_blank = bytes.iter().all(|&byte| byte == 0);
+        let earlier = match self.records.last_mut() {
+            Some(Record::Bytes(its, start, old, file))
+                if (&*its, *start + old.length(), *file) == (place, offset, inode) =>
+            {
+                Some(old)
+            }
+            _ => None,
+        };
+        if is_blank {
+            match earlier {
+                Some(OldBytes::Zeroes(count)) if *count < MAX_RUN_BYTES => *count += length,
+                _ => self.records.push(Record::Bytes(place.clone(), offset, OldBytes::Zeroes(length), inode)),
+            }
+            return;
+        }
+        let stashed = (self.unstashed_bytes > UNSTASHED_BYTES)
+            .then(|| self.stashes.keep(place.path(), &bytes, earlier));
+        let old = stashed.and_then(Result::ok).unwrap_or_else(|| {
+            self.unstashed_bytes += length;
+            Some(OldBytes::Kept(Arc::new(bytes.into())))
+        });
+        self.records.extend(old.map(|old| Record::Bytes(place.clone(), offset, old, inode)));
+    }
+
+    /// The program's own writes come before its way back.
+    pub(super) fn make_room(&mut self, file: &Path, bytes: u64) {
+        // A file or a disk that cannot be looked at cannot be written either.
+        if self.stashes.give_way(file, bytes).unwrap_or(false) {
+            self.give_up("nearly filled the disk that had the old bytes of its files".into());
         }
     }
 
@@ -127,11 +170,10 @@ impl Recorder {
         let file = File::open(source)?;
         let (now, place) = (file.metadata()?, self.place_of(path));
         for piece in pieces_of(bytes, now.len().min(needed)) {
-            if self.bytes <= MAX_BYTES && note_piece(&mut self.saved_pieces, &now, piece) {
+            if self.unstashed_bytes <= MAX_BYTES && note_piece(&mut self.saved_pieces, &now, piece) {
                 let offset = piece * PIECE_BYTES;
                 let old = read_from(&file, offset..now.len().min(offset + PIECE_BYTES))?;
-                self.bytes += old.len() as u64;
-                self.records.push(Record::Bytes(place.clone(), offset, Arc::new(old.into()), now.ino()));
+                self.keep_bytes(&place, offset, old, now.ino());
             }
         }
         Ok(())
@@ -141,6 +183,7 @@ impl Recorder {
         if self.known.contains_key(path) {
             return Ok(());
         }
+        caches::renew([path]);
         let Some(was) = look_at(path)? else { return Ok(()) };
         if self.outputs.iter().any(|output| output == path) {
             self.give_up(format!("changed {}, which takes the job's own output,", path.display()));
@@ -151,28 +194,37 @@ impl Recorder {
             self.inodes.insert(traits.inode);
         }
         let (pieces, may_grow, appends) = Default::default();
-        self.known.insert(path.into(), Known { place: place.clone(), length, pieces, may_grow, appends });
+        self.known.insert(
+            path.into(),
+            Known {
+                place: place.clone(),
+                length,
+                pieces,
+                may_grow,
+                appends,
+                takes_late_writes: names::takes_late_writes(path),
+            },
+        );
         self.records.push(Record::Name(place, was));
         Ok(())
     }
 
     fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
         let Some(known) = self.known.get_mut(path).filter(|_| !self.has_given_up) else { return Ok(()) };
-        let pieces = pieces_of(bytes, known.length);
-        for offset in pieces.filter(|&piece| known.pieces.insert(piece)).map(|piece| piece * PIECE_BYTES) {
+        let (place, length) = (known.place.clone(), known.length);
+        let pieces = Vec::from_iter(pieces_of(bytes, length).filter(|&piece| known.pieces.insert(piece)));
+        for offset in pieces.into_iter().map(|piece| piece * PIECE_BYTES) {
             // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
-            let Some((piece, file)) = read_piece(path, offset..known.length.min(offset + PIECE_BYTES))?
-            else {
+            let Some((piece, file)) = read_piece(path, offset..length.min(offset + PIECE_BYTES))? else {
                 break;
             };
-            self.bytes += piece.len() as u64;
-            if self.bytes > MAX_BYTES {
+            if self.unstashed_bytes > MAX_BYTES {
                 break;
             }
             if piece.len() as u64 == PIECE_BYTES {
                 note_piece(&mut self.saved_pieces, &file, offset / PIECE_BYTES);
             }
-            self.records.push(Record::Bytes(known.place.clone(), offset, Arc::new(piece.into()), file.ino()));
+            self.keep_bytes(&place, offset, piece, file.ino());
         }
         Ok(())
     }

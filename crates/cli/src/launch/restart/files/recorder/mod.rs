@@ -7,13 +7,14 @@ mod readings;
 #[cfg(test)]
 mod tests;
 
-pub use contents::PIECE_BYTES;
+use contents::PIECE_BYTES;
 
 use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
 use super::names::{is_posix, is_shared, resolve};
-use super::sight;
+use super::stash::Stashes;
 use super::uncopied::Roll;
+use super::{caches, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
 use lockclock_sys::descriptor::passed_on;
@@ -76,7 +77,10 @@ pub struct Recorder {
     bursts: bursts::Bursts,
     locks: Locks,
     looks: looks::Looks,
+    /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
+    unstashed_bytes: u64,
+    pub stashes: Stashes,
     has_spawned: bool,
     has_noted_given: bool,
     lacks_names_since: Option<SystemTime>,
@@ -96,6 +100,7 @@ struct Known {
     pieces: BTreeSet<u64>,
     may_grow: bool,
     appends: Account,
+    takes_late_writes: bool,
 }
 
 /// What has been recorded for one attempt alone. Other calls record it anew, since it may yet be withdrawn.
@@ -117,7 +122,9 @@ impl Recorder {
     /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
+        let are_durable = self.stashes.are_durable;
         *self = Self { looks, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
+        self.stashes.are_durable = are_durable;
     }
 
     /// Whether the log says when this machine's children have run.
@@ -182,6 +189,9 @@ impl Recorder {
         };
         let appends = matches!(change, Change::Append(..));
         self.note_change(worker, pid, change);
+        if let Some((_, source)) = &file {
+            self.make_room(source, if bytes.end == u64::MAX { 0 } else { bytes.end - bytes.start });
+        }
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
             // An open file may have been renamed meanwhile.
             if source != path {
@@ -197,6 +207,12 @@ impl Recorder {
             }
         }
         self.take_records()
+    }
+
+    /// Whether a write to this open file must leave the machine at once. One that was frozen would send it after the job has gone back.
+    pub fn needs_flush(&self, pid: u32, file: RawFd) -> bool {
+        let path = fs::read_link(format!("/proc/{pid}/fd/{file}"));
+        path.is_ok_and(|path| self.known.get(&path).is_some_and(|it| it.takes_late_writes))
     }
 
     pub fn note_outcome(&mut self, pid: u32, thread: i32, outcome: Option<Outcome>) {
@@ -229,8 +245,9 @@ impl Recorder {
                 Record::Bytes(place, offset, bytes, inode)
                     if pending.known.contains_key(place.path()) && !self.uncopied.has_inode(*inode) =>
                 {
-                    self.saved_pieces.remove(&(*inode, offset / PIECE_BYTES));
-                    pending.bytes += bytes.len() as u64
+                    let pieces = offset / PIECE_BYTES..(offset + bytes.length()).div_ceil(PIECE_BYTES);
+                    pieces.for_each(|piece| _ = self.saved_pieces.remove(&(*inode, piece)));
+                    pending.bytes += bytes.length()
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
                 Record::Vacated { .. } | Record::Found(..) | Record::Moved(..) | Record::Uncopied(..) => {}
@@ -361,6 +378,12 @@ impl Recorder {
         // A call on a name that cannot be resolved is about to fail, and so is one that needs what is not there. Going
         // back would remove whatever another program put under such a name later.
         let any = |name: &Name| resolve(pid, name);
+        let changed = match &change {
+            Change::Creation(it) | Change::Directory(it) | Change::Mode(it) | Change::Removal(it) => vec![it],
+            Change::Move(from, to) => vec![from, to],
+            _ => Vec::new(),
+        };
+        caches::renew(Vec::from_iter(changed.into_iter().filter_map(any)).iter().map(PathBuf::as_path));
         let is_free =
             |path: &PathBuf| fs::symlink_metadata(path).is_err_and(|it| it.kind() == ErrorKind::NotFound);
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));

@@ -12,7 +12,8 @@ fn name(folder: &Path, last: &str) -> Name {
 /// How many pieces a machine records for a change.
 fn pieces_for(machine: &mut Recorder, change: Change) -> usize {
     let records = machine.prepare(WorkerId(0), std::process::id(), change);
-    records.iter().filter(|it| matches!(it, Record::Bytes(..))).count()
+    let length = |record: &Record| if let Record::Bytes(_, _, old, _) = record { old.length() } else { 0 };
+    records.iter().map(|it| length(it).div_ceil(PIECE_BYTES) as usize).sum()
 }
 
 #[test]

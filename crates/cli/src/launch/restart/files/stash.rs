@@ -1,0 +1,180 @@
+//! Where the old bytes of large files are kept, since every member would need the memory for them.
+//!
+//! Why it is safe. A stash is on its files' own file system, so whoever can put those back can read it. It is written, and
+//! synced if another machine or a power cut could tell, before the records that refer to it are logged. Going back begins only
+//! if all those bytes have their checksums. It is removed once a checkpoint has made its interval void.
+
+use super::FIRST_DIRECTORY;
+use super::names::is_local;
+use lockclock_protocol::restart::OldBytes;
+use lockclock_sys::warden::STASH_PREFIX;
+use rustix::fs::{Mode, OFlags};
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use tracing::debug;
+
+/// The most bytes under one record. Going back reads them at once.
+pub(super) const MAX_RUN_BYTES: u64 = 8 << 20;
+
+/// A stash gives way to the program when their disk has less than this to spare.
+const SPARE_BYTES: u64 = 32 << 20;
+
+/// One machine's, in one interval.
+#[derive(Default)]
+pub struct Stashes {
+    /// Whether they must outlast a power cut.
+    pub are_durable: bool,
+    by_device: BTreeMap<u64, Stash>,
+    /// Those that have been made since the last [`Self::take_new`].
+    new: Vec<PathBuf>,
+}
+
+struct Stash {
+    path: PathBuf,
+    file: File,
+    length: u64,
+    synced: u64,
+}
+
+impl Stash {
+    /// It goes where the program is least likely to list, rename or remove it: in the job's own directory, or else as high
+    /// above the file as this user may write.
+    fn create(device: u64, original: &Path) -> io::Result<Self> {
+        let name = format!("{STASH_PREFIX}{:016x}", u64::from_le_bytes(lockclock_node::seal::random()));
+        let above = Vec::from_iter(original.ancestors().skip(1).filter(|it| it.parent().is_some()));
+        let directories = FIRST_DIRECTORY.as_deref().into_iter().chain(above.into_iter().rev());
+        let create = |directory: &Path| {
+            let path = directory.join(&name);
+            let file = File::options().write(true).create_new(true).mode(0o600).open(&path).ok()?;
+            Some(Self { path, file, length: 0, synced: 0 })
+        };
+        let found =
+            directories.filter(|it| it.metadata().is_ok_and(|it| it.dev() == device)).find_map(create);
+        found.ok_or_else(|| ErrorKind::PermissionDenied.into())
+    }
+}
+
+fn free_beside(file: &File) -> io::Result<u64> {
+    let disk = rustix::fs::fstatvfs(file)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+impl Stashes {
+    /// If a write of so many bytes to this file might fail for the room that a stash takes, empties that and says so.
+    pub fn give_way(&mut self, file: &Path, bytes: u64) -> io::Result<bool> {
+        if self.by_device.is_empty() {
+            return Ok(false);
+        }
+        let device = file.metadata()?.dev();
+        match self.by_device.get(&device) {
+            Some(stash) if free_beside(&stash.file)? < bytes.saturating_add(SPARE_BYTES) => {
+                stash.file.set_len(0)?;
+                Ok(self.by_device.remove(&device).is_some())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Keeps some bytes of a file. If they can be added to the `earlier` bytes that they follow, it gives nothing.
+    pub fn keep(
+        &mut self,
+        original: &Path,
+        bytes: &[u8],
+        earlier: Option<&mut OldBytes>,
+    ) -> io::Result<Option<OldBytes>> {
+        let device = original.parent().unwrap_or(original).metadata()?.dev();
+        let Stash { path, file, length, .. } = match self.by_device.entry(device) {
+            Entry::Occupied(stash) => stash.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(Stash::create(device, original).inspect(|it| self.new.push(it.path.clone()))?)
+            }
+        };
+        let new = *length..*length + bytes.len() as u64;
+        if new.start.div_ceil(MAX_RUN_BYTES) < new.end.div_ceil(MAX_RUN_BYTES) {
+            // The program must still have room for what replaces these bytes.
+            if free_beside(file)? < new.end + 2 * SPARE_BYTES {
+                return Err(ErrorKind::StorageFull.into());
+            }
+        }
+        file.write_all_at(bytes, new.start)?;
+        *length = new.end;
+        Ok(match earlier {
+            Some(OldBytes::Stashed { stash, range, checksum })
+                if stash == path && range.end == new.start && new.end - range.start <= MAX_RUN_BYTES =>
+            {
+                let mut hasher = crc32fast::Hasher::new_with_initial(*checksum);
+                hasher.update(bytes);
+                (range.end, *checksum) = (new.end, hasher.finalize());
+                None
+            }
+            _ => Some(OldBytes::Stashed {
+                stash: path.clone().into(),
+                range: new,
+                checksum: crc32fast::hash(bytes),
+            }),
+        })
+    }
+
+    /// To be called before their records are logged.
+    pub fn sync(&mut self) -> io::Result<()> {
+        for stash in self.by_device.values_mut().filter(|it| it.synced < it.length) {
+            stash.synced = stash.length;
+            if self.are_durable || !is_local(&stash.path) {
+                super::sync([&*stash.path].into_iter(), self.are_durable).map_err(io::Error::other)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn take_new(&mut self) -> Vec<PathBuf> {
+        std::mem::take(&mut self.new)
+    }
+}
+
+/// The bytes themselves.
+pub fn load(old: &OldBytes) -> io::Result<Cow<'_, [u8]>> {
+    let (stash, range, checksum) = match old {
+        OldBytes::Kept(bytes) => return Ok(Cow::Borrowed(bytes)),
+        OldBytes::Zeroes(count) => return Ok(vec![0; *count as usize].into()),
+        OldBytes::Stashed { stash, range, checksum } => (stash, range, *checksum),
+    };
+    let mut bytes = vec![0; old.length() as usize];
+    let file = rustix::fs::open(stash, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+    let why =
+        match file.map_err(Into::into).and_then(|it| File::from(it).read_exact_at(&mut bytes, range.start)) {
+            Ok(()) if crc32fast::hash(&bytes) == checksum => return Ok(bytes.into()),
+            Ok(()) => "has been changed".into(),
+            Err(error) => format!("cannot be read ({error})"),
+        };
+    Err(io::Error::other(format!("{}, which had its old bytes, {why}", stash.display())))
+}
+
+/// Removes those that this machine sees. Each has a name of its own.
+pub fn remove<'a>(stashes: impl IntoIterator<Item = &'a PathBuf>) {
+    for path in stashes {
+        fs::remove_file(path).unwrap_or_else(|error| debug!(?path, "it is left to another machine: {error}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbouring_bytes_share_a_record_and_damage_is_found() {
+        let (folder, mut stashes) = (tempfile::tempdir().unwrap(), Stashes::default());
+        let (original, path) = (folder.path().join("snapshots"), folder.path().join("stash"));
+        let stash = Stash { file: File::create(&path).unwrap(), path: path.clone(), length: 0, synced: 0 };
+        stashes.by_device.insert(folder.path().metadata().unwrap().dev(), stash);
+        let mut old = stashes.keep(&original, b"wave", None).unwrap().unwrap();
+        assert!(stashes.keep(&original, b"field", Some(&mut old)).unwrap().is_none());
+        assert_eq!(*load(&old).unwrap(), *b"wavefield");
+        fs::write(&path, "wavefiend").unwrap();
+        assert!(load(&old).unwrap_err().to_string().contains("has been changed"));
+    }
+}
