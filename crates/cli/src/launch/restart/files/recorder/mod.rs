@@ -190,7 +190,9 @@ impl Recorder {
         let appends = matches!(change, Change::Append(..));
         self.note_change(worker, pid, change);
         if let Some((_, source)) = &file {
-            self.make_room(source, if bytes.end == u64::MAX { 0 } else { bytes.end - bytes.start });
+            // Other calls may ask for far more than they will write.
+            let is_exact = writer.is_some_and(|it| it.address.is_some());
+            self.make_room(source, if is_exact { bytes.end - bytes.start } else { 0 });
         }
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
             // An open file may have been renamed meanwhile.
