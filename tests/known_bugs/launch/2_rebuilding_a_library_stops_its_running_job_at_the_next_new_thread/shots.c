@@ -1,0 +1,1 @@
+../../../programs/threads/two_shots.c
