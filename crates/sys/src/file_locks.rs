@@ -31,6 +31,38 @@ pub fn held(process: impl Display, descriptor: RawFd) -> Option<Vec<FileLock>> {
     about.lines().filter(|line| line.starts_with("lock:")).map(FileLock::parse).collect()
 }
 
+/// Whether a file is open by another `open` than this, in any process of this kernel's. With `is_writing`, only one for writing counts,
+/// and this must be for reading. The kernel tells by refusing a lease. Nothing, if none can be asked for.
+pub fn is_open_elsewhere(file: BorrowedFd, is_writing: bool) -> Option<bool> {
+    /// Chooses the signal by which the holder of a lease hears of another's `open`.
+    const F_SETSIG: i32 = 10;
+    // SAFETY: these take only numbers.
+    let set = |command, value: i32| unsafe { fcntl(file, command, value as usize) };
+    // That one is ignored by default.
+    set(F_SETSIG, libc::SIGURG).ok()?;
+    let outcome = set(libc::F_SETLEASE, if is_writing { libc::F_RDLCK } else { libc::F_WRLCK });
+    match outcome.and_then(|()| set(libc::F_SETLEASE, libc::F_UNLCK)).and(set(F_SETSIG, 0)) {
+        Ok(()) => Some(false),
+        Err(Errno::AGAIN) => Some(true),
+        Err(_) => None,
+    }
+}
+
+/// `errno` is the program's in a worker, and is put back.
+///
+/// # Safety
+/// The argument must be what the command takes.
+unsafe fn fcntl(file: BorrowedFd, command: i32, argument: usize) -> Result<(), Errno> {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let (errno, before) = (libc::__errno_location(), *libc::__errno_location());
+        match libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), command, argument) {
+            0 => Ok(()),
+            _ => Err(Errno::from_raw_os_error(errno.replace(before))),
+        }
+    }
+}
+
 impl FileLock {
     /// From a line like `lock: 1: POSIX ADVISORY WRITE 4021 08:01:77 10 EOF`.
     fn parse(line: &str) -> Option<Self> {
@@ -96,13 +128,7 @@ impl FileLock {
             l_len: if last >= i64::MAX as u64 { 0 } else { (last - first + 1) as i64 },
             l_pid: 0,
         };
-        // SAFETY: it uses that one structure. `errno` is the program's in a worker, and is put back.
-        unsafe {
-            let (errno, before) = (libc::__errno_location(), *libc::__errno_location());
-            match libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), command, &raw mut range) {
-                0 => Ok(range.l_type.into()),
-                _ => Err(Errno::from_raw_os_error(errno.replace(before))),
-            }
-        }
+        // SAFETY: it uses that one structure.
+        unsafe { fcntl(file, command, (&raw mut range).expose_provenance()) }.map(|()| range.l_type.into())
     }
 }

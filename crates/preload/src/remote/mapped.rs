@@ -127,7 +127,7 @@ pub fn foreign(descriptor: c_int) -> Option<Opened> {
 /// A deputy cannot look at the mapping. True if the file has mappings that are no reason to stop.
 pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) -> bool {
     let is_at_odds = |opened: &Opened| {
-        let is_its = |mapped: &Mapped| !mapped.is_private && mapped.file.inode == opened.trail.identity.inode;
+        let is_its = |mapped: &Mapped| !mapped.is_private && mapped.file == opened.trail.identity;
         MAPPED.glance_at(|list| {
             list.followed().any(|mapped| is_its(mapped) && (may_write || mapped.is_writable))
         })

@@ -1,5 +1,6 @@
 //! A temporary file that has no name. Nothing could put it back, so a checkpoint has all of it, in its worker's memory.
 
+use lockclock_sys::file_locks::is_open_elsewhere;
 use rustix::fs::{
     MemfdFlags, Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek, tell,
 };
@@ -29,6 +30,11 @@ impl Removed {
         if status.st_nlink > 0 || !UNSHARED.iter().any(|it| last.starts_with(it)) {
             return None;
         }
+        // A program may give its own file such a name. The kernel counts no `open` of one that it has made without any.
+        let had_name = !last.starts_with('#') && !directory.starts_with("/memfd:");
+        if had_name && is_local(file) && is_open_elsewhere(file, false) == Some(true) {
+            return None;
+        }
         let (mut contents, mut filled) = (vec![0; length], 0);
         while filled < length {
             filled += pread(file, &mut contents[filled..], filled as u64).ok().filter(|&count| count > 0)?;
@@ -50,4 +56,9 @@ impl Removed {
         seek(&file, SeekFrom::Start(self.offset))?;
         Ok(file)
     }
+}
+
+/// NFS refuses a lease to anyone who has no delegation.
+fn is_local(file: BorrowedFd) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|it| lockclock_sys::warden::LOCAL_KINDS.contains(&it.f_type))
 }

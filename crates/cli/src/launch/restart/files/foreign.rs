@@ -177,7 +177,7 @@ fn is_last(history: Option<&History>, found: &Stamp) -> bool {
 }
 
 /// Whether these bytes of a file are all zero.
-fn is_blank(file: &File, mut bytes: Range<u64>) -> io::Result<bool> {
+pub fn is_blank(file: &File, mut bytes: Range<u64>) -> io::Result<bool> {
     while !bytes.is_empty() {
         bytes.start = match seek(file, SeekFrom::Data(bytes.start)) {
             Err(Errno::NXIO) => break,

@@ -2,7 +2,7 @@
 
 use super::links::MAX_LINKS;
 use super::sight;
-use lockclock_sys::warden::{Name, is_systems};
+use lockclock_sys::warden::{LOCAL_KINDS, Name, is_systems};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -24,10 +24,9 @@ pub fn is_shared(path: &Path) -> bool {
     kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind))
 }
 
-/// Whether it is on a kind that only this kernel uses: ext4, XFS, Btrfs, ZFS, tmpfs or overlayfs.
+/// Whether it is on a kind that only this kernel uses.
 pub fn is_local(path: &Path) -> bool {
-    const KINDS: [i64; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
-    kind_of(path).is_some_and(|kind| KINDS.contains(&kind))
+    kind_of(path).is_some_and(|kind| LOCAL_KINDS.contains(&kind))
 }
 
 /// Whether it is on a kind that is known to keep modes, times and inodes as POSIX says: those, NFS, Lustre, GPFS, Ceph or BeeGFS.

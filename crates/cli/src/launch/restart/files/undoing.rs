@@ -9,7 +9,7 @@ use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
-use super::{birth_of, look, make_private_directory, stash, traits};
+use super::{birth_of, foreign, look, make_private_directory, stash, traits};
 use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -204,10 +204,14 @@ impl<'a> Undoing<'a> {
                 && let Some(length) = lengths.get(place.path())
             {
                 put_back(place.path(), &|path| {
-                    let is_doubtful = self.is_repeated.get() && !matches!(bytes, OldBytes::Zeroes(_));
+                    if let OldBytes::Zeroes(count) = bytes
+                        && foreign::is_blank(&File::open(path)?, *offset..offset + count)?
+                    {
+                        return Ok(());
+                    }
                     let bytes = stash::load(bytes)?;
                     let bytes = &bytes[..bytes.len().min(length.saturating_sub(*offset) as usize)];
-                    refill(path, *offset, bytes, &self.owners, is_doubtful)
+                    refill(path, *offset, bytes, &self.owners, self.is_repeated.get())
                 })?;
             }
         }

@@ -10,15 +10,12 @@ use super::locks::{is_refused, lost_with_machines};
 use super::names::is_local;
 use super::sight::descriptors_of;
 use lockclock_protocol::restart::{Lock, UndoLog};
+use lockclock_sys::file_locks::is_open_elsewhere;
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
-use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-
-/// Chooses the signal by which the holder of a lease hears of another's `open`.
-const F_SETSIG: libc::c_int = 10;
 
 pub struct Users<'a> {
     /// The inodes on which a lost machine may have left a lock.
@@ -27,16 +24,10 @@ pub struct Users<'a> {
     is_own: &'a dyn Fn(u32) -> bool,
 }
 
-/// Whether a lease of this kind is refused since another has the file open. Nothing, if it cannot be asked for.
-fn is_lease_refused(path: &Path, kind: libc::c_int) -> Option<bool> {
+fn is_open(path: &Path, is_writing: bool) -> Option<bool> {
     let file =
         File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOFOLLOW).open(path).ok()?;
-    // SAFETY: neither takes a pointer. That signal is ignored, and the lease ends with `file`.
-    let is_granted = unsafe {
-        libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG) == 0
-            && libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) == 0
-    };
-    (is_granted || io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock).then_some(!is_granted)
+    is_open_elsewhere(file.as_fd(), is_writing)
 }
 
 impl<'a> Users<'a> {
@@ -56,9 +47,9 @@ impl<'a> Users<'a> {
             };
             [None, Some([0, u64::MAX])].into_iter().any(|bytes| is_refused(&lock(bytes), true))
         };
-        let is_used = match is_local(path).then(|| is_lease_refused(path, libc::F_WRLCK)).flatten() {
+        let is_used = match is_local(path).then(|| is_open(path, false)).flatten() {
             Some(false) => false,
-            Some(true) => was_guard || is_lease_refused(path, libc::F_RDLCK) == Some(true) || is_locked(),
+            Some(true) => was_guard || is_open(path, true) == Some(true) || is_locked(),
             None => was_guard || !self.stale.contains(&now.ino()) && is_locked(),
         };
         is_used && !self.has_only_own(now)

@@ -4,7 +4,7 @@ use super::{Known, Recorder, SavedPieces};
 use crate::launch::restart::files::stash::MAX_RUN_BYTES;
 use crate::launch::restart::files::{birth_of, caches, foreign, look, names, traits};
 use lockclock_protocol::restart::{OldBytes, Place, Record, Was};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, SeekFrom, seek};
 use rustix::io::Errno;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -81,7 +81,9 @@ impl Recorder {
         else {
             return false;
         };
-        let unsaved = known.length.saturating_sub(known.pieces.len() as u64 * PIECE_BYTES);
+        let unsaved = known
+            .length
+            .saturating_sub(known.pieces.iter().map(|it| it.end - it.start).sum::<u64>() * PIECE_BYTES);
         let bytes = self.bytes + unsaved + file(to).map_or(0, |it| it.len());
         let is_too_large = unsaved > 0 && bytes > MAX_BYTES_FOR_MOVES;
         let needed = self.uncopied.length_of(&now).or(is_too_large.then_some(known.length));
@@ -124,7 +126,9 @@ impl Recorder {
             }
             _ => None,
         };
-        if is_blank {
+        if length == 0 {
+            return;
+        } else if is_blank {
             match earlier {
                 Some(OldBytes::Zeroes(count)) if *count < MAX_RUN_BYTES => *count += length,
                 _ => self.records.push(Record::Bytes(place.clone(), offset, OldBytes::Zeroes(length), inode)),
@@ -211,23 +215,46 @@ impl Recorder {
 
     fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
         let Some(known) = self.known.get_mut(path).filter(|_| !self.has_given_up) else { return Ok(()) };
-        let (place, length) = (known.place.clone(), known.length);
-        let pieces = Vec::from_iter(pieces_of(bytes, length).filter(|&piece| known.pieces.insert(piece)));
-        for offset in pieces.into_iter().map(|piece| piece * PIECE_BYTES) {
-            // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
-            let Some((piece, file)) = read_piece(path, offset..length.min(offset + PIECE_BYTES))? else {
-                break;
-            };
-            if self.unstashed_bytes > MAX_BYTES {
-                break;
+        let (place, length, pieces) = (known.place.clone(), known.length, pieces_of(bytes, known.length));
+        let unsaved = Vec::from_iter(known.pieces.gaps(&pieces));
+        if pieces.is_empty() || unsaved.is_empty() {
+            return Ok(());
+        }
+        known.pieces.insert(pieces);
+        // What another machine has cut off, removed or replaced meanwhile, it has recorded first.
+        let Some(file) = open_file(path)? else { return Ok(()) };
+        let status = file.metadata()?;
+        for pieces in unsaved {
+            let (mut offset, end) =
+                (pieces.start * PIECE_BYTES, length.min(pieces.end * PIECE_BYTES).min(status.len()));
+            while offset < end && self.unstashed_bytes <= MAX_BYTES {
+                if offset + MAX_RUN_BYTES <= end && is_hole(&file, offset..offset + MAX_RUN_BYTES) {
+                    self.records.push(Record::Bytes(
+                        place.clone(),
+                        offset,
+                        OldBytes::Zeroes(MAX_RUN_BYTES),
+                        status.ino(),
+                    ));
+                    (self.bytes, offset) = (self.bytes + MAX_RUN_BYTES, offset + MAX_RUN_BYTES);
+                    continue;
+                }
+                let piece = read_from(&file, offset..end.min(offset + PIECE_BYTES))?;
+                // That only saves a second record, and takes memory itself.
+                if piece.len() as u64 == PIECE_BYTES && self.bytes <= MAX_BYTES {
+                    note_piece(&mut self.saved_pieces, &status, offset / PIECE_BYTES);
+                }
+                self.keep_bytes(&place, offset, piece, status.ino());
+                offset += PIECE_BYTES;
             }
-            if piece.len() as u64 == PIECE_BYTES {
-                note_piece(&mut self.saved_pieces, &file, offset / PIECE_BYTES);
-            }
-            self.keep_bytes(&place, offset, piece, file.ino());
         }
         Ok(())
     }
+}
+
+/// Whether the file system says that it has nothing there.
+fn is_hole(file: &File, bytes: Range<u64>) -> bool {
+    seek(file, SeekFrom::Data(bytes.start))
+        .map_or_else(|error| error == Errno::NXIO, |data| data >= bytes.end)
 }
 
 /// Notes that a piece of a file is recorded, and tells whether that is new.
@@ -241,17 +268,16 @@ fn pieces_of(bytes: Range<u64>, length: u64) -> Range<u64> {
     if bytes.is_empty() { 0..0 } else { bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES) }
 }
 
-/// As many of these bytes as the file has, and its status, if a file is still under that name.
-fn read_piece(path: &Path, bytes: Range<u64>) -> io::Result<Option<(Vec<u8>, fs::Metadata)>> {
+/// Opens the file under a name, if one is still there.
+fn open_file(path: &Path) -> io::Result<Option<File>> {
     // Opening a named pipe would wait, or wake its writer.
     if look(path)?.is_none_or(|it| !it.is_file()) {
         return Ok(None);
     }
-    let file = match rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) {
-        Err(Errno::NOENT | Errno::LOOP) => return Ok(None),
-        file => File::from(file?),
-    };
-    Ok(Some((read_from(&file, bytes)?, file.metadata()?)))
+    match rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) {
+        Err(Errno::NOENT | Errno::LOOP) => Ok(None),
+        file => Ok(Some(file?.into())),
+    }
 }
 
 fn read_from(file: &File, bytes: Range<u64>) -> io::Result<Vec<u8>> {

@@ -97,7 +97,7 @@ struct Known {
     place: Place,
     /// Of its file then, and the pieces of that which have been recorded too.
     length: u64,
-    pieces: BTreeSet<u64>,
+    pieces: rangemap::RangeSet<u64>,
     may_grow: bool,
     appends: Account,
     takes_late_writes: bool,
@@ -247,8 +247,9 @@ impl Recorder {
                 Record::Bytes(place, offset, bytes, inode)
                     if pending.known.contains_key(place.path()) && !self.uncopied.has_inode(*inode) =>
                 {
-                    let pieces = offset / PIECE_BYTES..(offset + bytes.length()).div_ceil(PIECE_BYTES);
-                    pieces.for_each(|piece| _ = self.saved_pieces.remove(&(*inode, piece)));
+                    let pieces = (*inode, offset / PIECE_BYTES)
+                        ..(*inode, (offset + bytes.length()).div_ceil(PIECE_BYTES));
+                    self.saved_pieces.extract_if(pieces, |_, _| true).for_each(drop);
                     pending.bytes += bytes.length()
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
