@@ -55,6 +55,8 @@ pub struct State {
     pub run: Run,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
+    /// The job is over, and the warden is about to leave those running.
+    pub spares_leftovers: bool,
     /// The stashes that its last commit has made void.
     pub void_stashes: BTreeSet<PathBuf>,
     /// When a SIGTERM first reached this warden or a worker of its, since boot.
@@ -104,6 +106,7 @@ impl Warden {
             logic,
             run: Run::default(),
             leftovers: None,
+            spares_leftovers: false,
             void_stashes: BTreeSet::new(),
             signalled: None,
             asked_to_stop: None,
