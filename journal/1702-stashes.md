@@ -14,4 +14,4 @@ A stash is removed once every member has taken the next commit.
 
 **A stash must not cost the job its room.** It grows only while the disk has as much free again, and otherwise the log takes up to 1 GB as before. If a write of the job's would leave under 32 MB beside it, it is emptied, and the job cannot go back until its next checkpoint.
 
-**Left.** The bytes are read and written, where XFS and Btrfs could share them. A quota is not seen in what is free, and a machine gives up only its own stash.
+**Left.** The bytes are read and written, where XFS and Btrfs could share them. A quota is not seen in what is free, and a machine gives up only its own stash. A warden that loses its command leaves its stash, since the others may be going back without it.

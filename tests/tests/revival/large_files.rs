@@ -24,14 +24,12 @@ fn snapshots_that_a_job_has_replaced_come_back_from_their_stash() {
 
 #[test]
 fn a_job_that_is_interrupted_leaves_no_stash() {
-    for number in [Signal::INT, Signal::KILL] {
-        let sandbox = stage_of("tests/programs/next_shot.c");
-        sandbox.shell(MAKE).finish().success();
-        let Play { job, sandbox } = Play::on(sandbox, NEVER, "");
-        signal(job.pid(), number);
-        job.finish();
-        eventually("the stash to go", || (!has_stash(&sandbox)).then_some(()));
-    }
+    let sandbox = stage_of("tests/programs/next_shot.c");
+    sandbox.shell(MAKE).finish().success();
+    let Play { job, sandbox } = Play::on(sandbox, NEVER, "");
+    signal(job.pid(), Signal::INT);
+    job.finish();
+    assert!(!has_stash(&sandbox));
 }
 
 #[test]
