@@ -4,6 +4,8 @@
 mod file_locks;
 #[path = "revival/given_id.rs"]
 mod given_id;
+#[path = "revival/large_files.rs"]
+mod large_files;
 #[path = "revival/looks.rs"]
 mod looks;
 #[path = "revival/mapped_inputs.rs"]

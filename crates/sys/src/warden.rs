@@ -30,22 +30,12 @@ pub const HIDES_VARIABLE: &str = "LOCKCLOCK_HIDES";
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 /// A new file or directory for which another program may be racing has this bit in its mode, until the log says that it is the job's.
 pub const CLAIM_MARK: u32 = libc::S_ISVTX;
+/// How the names of the files begin in which wardens keep old bytes. The program finds none in a listing.
+pub const STASH_PREFIX: &str = ".lockclock-stash-";
+/// The kinds of file system that only one kernel uses: ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
+pub const LOCAL_KINDS: [i64; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
 /// How the names of the memory files begin that a worker shares with its node.
 pub const NODES_FILES: &str = "/memfd:lockclock";
-
-/// A file's device and inode.
-pub type Numbers = (u64, u64);
-
-/// A file that was open at the checkpoint, and has other numbers now that the job has gone back.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Renumbered {
-    /// Its name.
-    pub path: OsString,
-    /// Those that it has on the machine of the worker that has opened it again.
-    pub real: Numbers,
-    /// Those that the program knows it by.
-    pub shown: Numbers,
-}
 
 /// Sends [`PAUSE_SIGNAL`] to a thread of a process.
 pub fn ask_to_pause(process: u32, thread: i32) {
@@ -123,10 +113,6 @@ pub enum FromWorker {
     OffersId(i32),
     /// Answered by [`ToWorker::Id`].
     AskId,
-    /// It has been brought back, and has these open. Answered by [`ToWorker::Go`].
-    Renumbered(Vec<Renumbered>),
-    /// Answered by [`ToWorker::Renumbered`].
-    AskRenumbered,
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -144,6 +130,8 @@ pub enum FromWorker {
     Copies(Vec<(OsString, [u64; 2])>),
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
+    /// Answered by [`ToWorker::Inodes`].
+    AskInodes,
     /// It has begun to read the pipe or socket that it has inherited under this number, or has found its end. Answered by a lease.
     Drawn(RawFd, bool),
     /// It is about to begin. Answered by [`ToWorker::DrawnBefore`].
@@ -172,18 +160,20 @@ pub enum ToWorker {
     Lease(Duration),
     /// The same, and the thing is to be made with [`CLAIM_MARK`].
     Mark(Duration),
+    /// The same, and the bytes are to leave the machine before the call returns.
+    Flush(Duration),
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
     Hidden,
     /// The program's new process id, unless it keeps its old one.
     Id(Option<i32>),
-    /// What all workers have said of that since the job went back.
-    Renumbered(Vec<Renumbered>),
     /// What it is to find.
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.
     Copies(Vec<(OsString, [u64; 2])>),
+    /// The inodes that the program is to see in the place of these devices' real ones.
+    Inodes(BTreeMap<(u64, u64), u64>),
     /// If any worker has read that descriptor of an earlier command, whether that came to its end.
     DrawnBefore(Option<bool>),
     /// Whether it has descended from the program, if that is known.

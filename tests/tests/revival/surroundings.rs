@@ -77,12 +77,3 @@ fn a_reader_of_dev_stdin_is_told_that_its_input_is_lost() {
     let said = String::from_iter(others.into_iter().map(|command| command.finish().failure()));
     assert!(said.contains("standard input was lost"), "{said}");
 }
-
-#[test]
-fn every_thread_finds_the_open_files_by_their_old_inodes() {
-    let (sandbox, options) = (stage_of(PROGRAM), format!("{OFTEN} --data data"));
-    sandbox.shell("touch -d yesterday mains; touch -r mains threads other").finish().success();
-    let sandbox = Play::on(sandbox, &options, "numbers").adjourn();
-    sandbox.shell("mv mains spare; mv threads mains; mv other threads; mv spare other").finish().success();
-    Play::resume(sandbox, &options, "numbers").assert_right();
-}

@@ -8,12 +8,11 @@ mod folders;
 pub mod former_ids;
 mod identity;
 pub mod inherited;
+pub mod inodes;
 pub mod locks;
-pub mod lost_id;
 pub mod owners;
 mod producers;
 mod reaping;
-pub mod renumbered;
 mod senders;
 pub mod termination;
 

@@ -12,7 +12,6 @@ use lockclock_node::program::{Earlier, Surroundings};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{Driver, Over, Record};
-use lockclock_sys::warden::Renumbered;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
@@ -86,20 +85,4 @@ pub fn earlier(term: &Term) -> Earlier {
         starts: others.map(|(&command, bytes)| (decode(bytes), workers_of(command))).collect(),
         mains_id,
     }
-}
-
-/// Logs the open files that a worker has found with other numbers.
-pub fn note_renumbered(term: &Term, files: &Vec<Renumbered>) -> Result<(), Over> {
-    record(term, |_| vec![Record::Renumbered(term.incarnation.attempt(0), encode(files))]).map(drop)
-}
-
-/// Those of all workers in this incarnation.
-pub fn renumbered(term: &Term) -> Result<Vec<Renumbered>, Over> {
-    let files_of = |record: &Record| match record {
-        Record::Renumbered(first, bytes) if *first == term.incarnation.attempt(0) => decode(bytes),
-        _ => Vec::new(),
-    };
-    term.with(|state| {
-        state.logic.heritage.iter().flat_map(|it| it.undo.records()).flat_map(files_of).collect()
-    })
 }
