@@ -13,7 +13,7 @@ The difficulty is that the same signals mean "this machine is shutting down", wh
 | Kill the job some time after the first | Lost. Nobody but the scheduler knows how long a handler may take |
 | A signal is the program's if the head has had it, or most machines, or one that the job cannot do without | Chosen. Any other machine leaves after 3 s |
 
-Where commands are apart, their first nodes tell each other (`crates/node/src/sendings.rs`). That also brings a SIGUSR1 from any one command to `main`.
+Where commands are apart, their first nodes, or their wardens, tell each other (`crates/node/src/sendings.rs`). That also brings a SIGUSR1 from any one command to `main`.
 A machine that is shutting down signals its workers directly too. So its warden takes no part in a checkpoint, or in the program's end, until it knows which case this is.
 
 Three things that had been hidden by the sudden end needed rules of their own:
@@ -24,4 +24,7 @@ Three things that had been hidden by the sudden end needed rules of their own:
 
 **A wrong first guess** was that `Notice::Changed` tells a launcher that its node has joined, as its comment said. It does not, and every signal then counted as having come before the program.
 
-**Left.** A signal to a thread's process alone is dropped, as SIGUSR1 is. A script that does not use the runtime, as a rank, may get a signal for the whole process group twice.
+**A second** was that nodes could carry that word under `restart` too. A program that answers its own copy of the signal at once ends the incarnation, and the nodes with it.
+Every warden then took itself to be alone, and left with the last output. For the same reason a head passes a signal on even after the program has ended.
+
+**Left.** A signal to a thread's process alone is dropped, as SIGUSR1 is. A rank whose handler the runtime does not see, such as a script, gets a signal for every process twice, unless that is a Ctrl-C.

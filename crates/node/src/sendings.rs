@@ -1,9 +1,8 @@
 //! Signals to a job whose launchers are apart. One sending may reach all of those, or only one.
 //!
-//! A node tells the others of each signal that its launcher has had. Each then knows, for its own launcher, whether the signal is
+//! One node of each machine, or its warden, tells the others of each signal that it has had. Each then knows whether the signal is
 //! the program's. It is if any launcher says so, or if most machines have had it. Otherwise those machines are shutting down.
 
-use crate::out_of_band::OutOfBand;
 use lockclock_protocol::{Slot, Time};
 use lockclock_sys::user_signal::UserSignal;
 use serde::{Deserialize, Serialize};
@@ -35,9 +34,9 @@ struct Sending {
     is_passed_on: bool,
 }
 
-/// What the first node of one machine knows.
+/// What one machine knows. Each is named by a slot of its own.
 #[derive(Default)]
-pub(crate) struct Sendings {
+pub struct Sendings {
     latest: BTreeMap<i32, Sending>,
     /// The claims of this node's launcher that are still being told, with the times that name them.
     own: Vec<(Claim, Time)>,
@@ -47,6 +46,7 @@ pub(crate) struct Sendings {
 }
 
 impl Sendings {
+    /// Takes the claim of this machine's launcher.
     pub fn handle_own(&mut self, me: Slot, claim: Claim, now: Time) {
         self.own.retain(|(it, _)| it.signal.number != claim.signal.number);
         self.own.push((claim, now));
@@ -60,9 +60,8 @@ impl Sendings {
     /// Takes the claim that has this `name` on its own machine.
     pub fn handle_others(&mut self, from: Slot, claim: Claim, name: Time, now: Time) {
         let key = (from, claim.signal.number);
-        if self.heard.get(&key).is_none_or(|&last| last < name) {
-            self.heard.insert(key, name);
-            self.add(from, claim, now);
+        if self.heard.insert(key, name) != Some(name) {
+            self.add(from, Claim { signal: claim.signal.elsewhere(), ..claim }, now);
         }
     }
 
@@ -82,18 +81,19 @@ impl Sendings {
         sending
     }
 
+    /// Whether it need not be polled.
     pub fn is_idle(&self) -> bool {
         self.latest.is_empty() && self.own.is_empty()
     }
 
-    /// What to tell the other machines, if it is time to.
-    pub fn poll_claims(&mut self, now: Time) -> Vec<OutOfBand> {
+    /// The claims to tell the other machines of, with their names, if it is time to.
+    pub fn poll_claims(&mut self, now: Time) -> Vec<(Claim, Time)> {
         self.own.retain(|&(_, since)| now < since + SPREAD);
         if self.next.is_none_or(|next| now < next) {
             return Vec::new();
         }
         self.next = Some(now + REPEAT);
-        self.own.iter().map(|&(claim, name)| OutOfBand::Signalled(claim, name)).collect()
+        self.own.clone()
     }
 
     /// The signals that the launcher is to pass on now, in a job that has so many `machines` left. One that it has not had itself

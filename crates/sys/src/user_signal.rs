@@ -23,6 +23,8 @@ pub struct UserSignal {
     pub number: c_int,
     sender: c_int,
     user: u32,
+    /// Whether it is a Ctrl-C, which a terminal sends to a whole group of processes.
+    is_typed: bool,
 }
 
 /// How far a signal has come on its way to the program.
@@ -121,6 +123,17 @@ pub fn put_back(info: &libc::siginfo_t) {
     unsafe { libc::syscall(libc::SYS_rt_sigqueueinfo, own, info.si_signo, info) };
 }
 
+/// Whether a process is in its terminal's foreground group, and had begun by this time [`since_boot`].
+fn was_in_foreground(process: c_int, time: Duration) -> bool {
+    /// Fields of `/proc/PID/stat`, as proc(5) numbers them. The second is negative without a terminal, and then cannot be read.
+    const GROUP_FOREGROUND_AND_START: [usize; 3] = [5, 8, 22];
+    const TICK: Duration = Duration::from_millis(10);
+    let status = crate::ancestry::status_of(process, GROUP_FOREGROUND_AND_START);
+    status.is_some_and(|[group, foreground, start]| {
+        group == foreground && TICK.mul_f64(start as f64 + 1.0) < time
+    })
+}
+
 impl UserSignal {
     /// Waits for the next of these. Every thread of this process must have them blocked.
     pub fn wait(signals: &[c_int]) -> Self {
@@ -128,8 +141,14 @@ impl UserSignal {
         let mut info = unsafe { std::mem::zeroed() };
         // SAFETY: both outlive the call, which fails only if it is interrupted.
         while unsafe { libc::sigwaitinfo(&set_of(signals), &mut info) } < 0 {}
-        let &mut Header { number, sender, user, .. } = Header::of(&mut info);
-        Self { number, sender, user }
+        let &mut Header { number, sender, user, code, .. } = Header::of(&mut info);
+        Self { number, sender, user, is_typed: number == libc::SIGINT && code == libc::SI_KERNEL }
+    }
+
+    /// The same, as it is for workers that have another terminal.
+    #[must_use]
+    pub fn elsewhere(self) -> Self {
+        Self { is_typed: false, ..self }
     }
 
     /// Whether it is one of [`ENDING`].
@@ -140,7 +159,10 @@ impl UserSignal {
     /// Sends on one that came to this machine at this time [`since_boot`], unless it must wait. Were it merged with a pending
     /// duplicate, it would be dropped with that. A process that has ended takes no signal, and that is no error.
     pub fn try_send(self, process: c_int, mark: Mark, came: Duration) -> bool {
-        if since_boot() < came + DELAY || self.is_pending_in(process) == Some(true) {
+        if self.is_typed && mark == Mark::Forwarded && was_in_foreground(process, came) {
+            // A rank that does not use the runtime could not tell the duplicate.
+            return true;
+        } else if since_boot() < came + DELAY || self.is_pending_in(process) == Some(true) {
             return false;
         }
         // SAFETY: all zeroes is a valid one.

@@ -156,6 +156,25 @@ fn a_job_that_restarts_goes_on_when_mains_machine_shuts_down() {
 }
 
 #[test]
+fn the_last_output_is_not_lost_if_the_program_has_the_signal_first() {
+    let (sandbox, (_network, hosts)) = (with_programs(), own_addresses(3));
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let options = "--on-failure restart --checkpoint-every 1h -- ./patient";
+    for is_apart in [false, true] {
+        let jobs = match is_apart {
+            true => start_apart(&sandbox, &hosts, &format!("--failure-timeout 60s {options}")),
+            false => vec![start(&sandbox, &format!("--name {} {options}", sandbox.job_name()))],
+        };
+        await_lines(&jobs, "ready\n", 1);
+        let main = &await_workers(&sandbox, 1)["nodes"][0]["workers"][0];
+        let groups = jobs.iter().map(|job| format!(" -{}", job.pid())).collect::<String>();
+        // The job may have ended before the last of them.
+        sandbox.shell(&format!("kill -TERM -- {main} {groups} || true")).finish().success();
+        assert_eq!(jobs.into_iter().map(|job| job.finish().stdout).collect::<String>(), "begun\n");
+    }
+}
+
+#[test]
 fn one_that_the_program_does_not_handle_ends_it_and_loses_no_output() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/patient.c", &[]);

@@ -212,28 +212,26 @@ fn take(signal: UserSignal) {
         _ => {
             change(|state| state.undecided += 1);
             thread::spawn(move || {
-                if !reaches_program(signal) {
+                let (has_ended, is_for_job) = (matches!(state().stage, Stage::Ended(_)), reaches_job(signal));
+                if !is_for_job {
                     interrupt(number);
                 }
                 change(|state| state.undecided -= 1);
+                // The command is about to end by itself, unless it waits for a reader or for the program's children.
+                if has_ended && !comes_true(PATIENCE, |state| state.stage == Stage::Running) {
+                    interrupt(number);
+                }
             });
         }
     }
 }
 
-/// Passes on a signal that asks for an end, and tells whether it is now the program's to answer.
-fn reaches_program(signal: UserSignal) -> bool {
+/// Passes on a signal that asks for an end, and tells whether the whole job has it. Other machines must hear of it even if the program
+/// has ended, since that may be its answer to a copy that came sooner.
+fn reaches_job(signal: UserSignal) -> bool {
     let Some(actions) = state().actions.clone() else { return false };
     if !comes_true(NEWS_DELAY, |state| state.stage != Stage::NotBegun) {
         return false;
-    } else if state().stage != Stage::Running {
-        // The command is about to end by itself, unless it waits for a reader or for the program's children.
-        change(|state| state.undecided -= 1);
-        let runs_again = comes_true(PATIENCE, |state| state.stage == Stage::Running);
-        change(|state| state.undecided += 1);
-        if !runs_again {
-            return false;
-        }
     }
     (actions.pass_on)(signal);
     let is_for_job =

@@ -92,8 +92,8 @@ impl Daemon<'_> {
         }
         let is_first = |slot: &Slot| slot.0.is_multiple_of(self.plan.job.nodes_per_host);
         let machines = Vec::from_iter(self.node.status().nodes.iter().map(|it| it.slot).filter(is_first));
-        for claim in self.sendings.poll_claims(now()) {
-            let me = self.slot;
+        for (claim, name) in self.sendings.poll_claims(now()) {
+            let (me, claim) = (self.slot, OutOfBand::Signalled(claim, name));
             machines.iter().filter(|&&it| it != me).for_each(|&other| self.send_out_of_band(other, &claim));
         }
         let due = self.sendings.poll_due(self.slot, machines.len(), now());

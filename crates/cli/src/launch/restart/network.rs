@@ -8,7 +8,9 @@ use anyhow::Context;
 use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
 use lockclock_node::seal::{JobKey, SealedStream, fingerprint};
+use lockclock_node::sendings::Claim;
 use lockclock_node::version::Version;
+use lockclock_protocol::Time;
 use lockclock_protocol::restart::{Beat, Note};
 use std::collections::VecDeque;
 use std::io;
@@ -33,6 +35,10 @@ pub enum Message {
     Beat(Box<Beat>),
     /// In the incarnation of the beat with which the connection began.
     Note(Box<Note>),
+    /// This machine has had a signal, at this time by its clock.
+    Signalled(u16, Claim, Time),
+    /// To a spare: a checkpoint has what the program made of the oldest such signal.
+    SignalSaved(i32),
 }
 
 /// All that is needed to reach another warden of the job.
@@ -140,18 +146,17 @@ impl Network {
         SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
     }
 
-    /// A way to send beats to a machine. Each may connect anew, and those that have waited for that in vain are dropped.
-    pub fn beats_to(&self, machine: u16) -> Sender<Beat> {
+    /// A way to send beats to a machine, or other messages that may be lost. Each may connect anew, and those that have waited for that in vain are dropped.
+    pub fn beats_to(&self, machine: u16) -> Sender<Message> {
         let (network, (sender, beats)) = (self.clone(), mpsc::channel());
         thread::spawn(move || {
             let mut stream = None;
-            while let Ok(beat) = beats.recv() {
+            while let Ok(message) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
                 stream = stream.or_else(|| network.connect(machine, network.timeout / 4).ok());
                 if stream.is_none() {
                     beats.try_iter().for_each(drop);
                 }
-                let message = Message::Beat(Box::new(beat));
                 stream.take_if(|stream| stream.send(&message).is_err());
             }
         });

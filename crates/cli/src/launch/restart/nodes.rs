@@ -3,11 +3,11 @@
 //! The usual supervisor answers `status` for them, and finds deadlocks. It is not told of failures: at the first sign
 //! of one, the incarnation is over.
 
+use super::input;
 use super::run::{Phase, Run};
 use super::state::{State, Term, Warden};
 use super::streams::{Streams, Up, tell};
 use super::workers::Door;
-use super::{input, user_signals};
 use crate::launch::event::{Event, News};
 use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::leftovers::Leftovers;
@@ -88,7 +88,6 @@ impl Running {
         let _ = term.with(|state| state.run.nodes.spool = local.spool());
         let plan = startup::start(&setting, &mut local, &events, true)?;
         let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
-        user_signals::announce_by(sender.clone());
         let local = Arc::new(Mutex::new(Some(local)));
         let (own, borrowed, watched) = (setting.clone(), Borrowed(local.clone()), term.clone());
         let supervisor = Some(thread::spawn(move || {
@@ -317,7 +316,6 @@ impl Sink for Tap {
             News::Notice(Notice::Sample(sample)) => {
                 return report(Progress::Sample(self.group(slot), sample));
             }
-            News::Notice(Notice::Signalled(signal)) => return user_signals::add(signal),
             News::Notice(Notice::Joined) => self.note_stage(Stage::Running),
             News::Notice(Notice::Ended(Ending { status, .. })) => self.note_stage(Stage::Ended(status)),
             _ => {}

@@ -3,18 +3,19 @@
 //! Going back undoes what the program has made of a signal, and nobody sends it again. So every warden keeps each one until a
 //! later checkpoint is whole, and replays it in any incarnation that begins from an earlier one.
 
+use super::network::Message;
 use super::run::{Phase, WorkerState};
-use super::state::Term;
-use crate::launch::event::Event;
+use super::state::{Term, Warden};
 use crate::launch::signals;
-use lockclock_protocol::WorkerId;
+use lockclock_node::sendings::{Claim, REPEAT, Sendings};
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::restart::{CheckpointId, Over};
+use lockclock_protocol::restart::{CheckpointId, Driver, Over};
+use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::user_signal::{DELAY, Mark, UserSignal};
 use lockclock_sys::warden::since_boot;
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::mpsc::Sender;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 /// Beyond this the oldest is forgotten, as the kernel forgets all but one of those that are pending.
@@ -23,7 +24,13 @@ const MAX_KEPT: usize = 64;
 /// Signals are sent to the process, perhaps before it has a warden.
 static KEPT: Mutex<VecDeque<Kept>> = Mutex::new(VecDeque::new());
 
-static SUPERVISOR: Mutex<Option<Sender<Event>>> = Mutex::new(None);
+/// To the thread that shares them with the other machines, if the warden has no head.
+static SHARER: OnceLock<Sender<Word>> = OnceLock::new();
+
+enum Word {
+    Own(Claim),
+    Others(u16, Claim, Time),
+}
 
 struct Kept {
     signal: UserSignal,
@@ -43,13 +50,55 @@ pub fn announce(signal: UserSignal) {
     if !signal.asks_for_end() {
         add(signal);
     }
-    // Between incarnations there is nobody to tell.
-    SUPERVISOR.lock().expect("a panic aborts").iter().for_each(|it| drop(it.send(Event::Forward(signal))));
+    pass_word(Word::Own(Claim { signal, is_decisive: !signal.asks_for_end() }));
 }
 
-/// Has this supervisor tell the other machines of those from now on.
-pub fn announce_by(supervisor: Sender<Event>) {
-    *SUPERVISOR.lock().expect("a panic aborts") = Some(supervisor);
+/// Takes another machine's word that it has had one.
+pub fn hear(machine: u16, claim: Claim, name: Time) {
+    pass_word(Word::Others(machine, claim, name));
+}
+
+fn pass_word(word: Word) {
+    SHARER.get().inspect(|sharer| sharer.send(word).expect("its thread never ends"));
+}
+
+/// Has a thread tell the other wardens of this one's signals, and take those that are for the whole job. Nodes could not do that,
+/// since they go as soon as the program has answered the signal.
+pub fn start_sharing(warden: Arc<Warden>) {
+    let (sharer, words) = mpsc::channel();
+    SHARER.get_or_init(|| sharer);
+    std::thread::spawn(move || {
+        let (mut sendings, mut links, me) = (Sendings::default(), Vec::new(), warden.me.machine);
+        loop {
+            let word = words.recv_timeout(if sendings.is_idle() { Duration::MAX } else { REPEAT });
+            let now = Time(0) + warden.now();
+            match word {
+                Ok(Word::Own(claim)) => sendings.handle_own(Slot(me), claim, now),
+                Ok(Word::Others(machine, claim, name)) => {
+                    sendings.handle_others(Slot(machine), claim, name, now)
+                }
+                Err(_) => {}
+            }
+            let all = warden.setting.job.machines;
+            for (claim, name) in sendings.poll_claims(now) {
+                if links.is_empty() {
+                    links.extend((0..all).filter(|&it| it != me).map(|it| warden.network.beats_to(it)));
+                }
+                links.iter().for_each(|link| drop(link.send(Message::Signalled(me, claim, name))));
+            }
+            let members = warden.term().map_or(all.into(), |term| term.incarnation.members.len());
+            sendings.poll_due(Slot(me), members, now).into_iter().for_each(add);
+            if sendings.is_idle() {
+                links.clear();
+            }
+        }
+    });
+}
+
+/// For a spare, which cannot tell for itself which signals a checkpoint has.
+pub fn forget_oldest(number: i32) {
+    let mut kept = kept();
+    kept.iter().position(|it| it.signal.number == number).inspect(|&index| _ = kept.remove(index));
 }
 
 /// Takes a signal that is the program's.
@@ -90,12 +139,18 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
 
 /// Forgets those that came before the last whole checkpoint, and counts the rest.
 fn forget_saved(term: &Term) -> Result<usize, Over> {
-    term.wait(|state| {
-        let last = state.logic.heritage.as_ref().map(|it| it.manifest.id).unwrap_or_default();
-        let mut kept = kept();
-        kept.retain(|it| it.follows.is_none_or(|checkpoint| last <= checkpoint));
-        Some(kept.len())
-    })
+    let last =
+        term.wait(|state| Some(state.logic.heritage.as_ref().map(|it| it.manifest.id).unwrap_or_default()))?;
+    let is_saved = |it: &Kept| it.follows.is_some_and(|checkpoint| checkpoint < last);
+    let is_spare = |&machine: &u16| term.incarnation.members.iter().all(|it| it.machine != machine);
+    let mut kept = kept();
+    for saved in kept.iter().filter(|it| is_saved(it) && term.place() == 0) {
+        let links =
+            (0..term.warden.setting.job.machines).filter(is_spare).map(|it| term.warden.network.beats_to(it));
+        links.for_each(|link| drop(link.send(Message::SignalSaved(saved.signal.number))));
+    }
+    kept.retain(|it| !is_saved(it));
+    Ok(kept.len())
 }
 
 fn deliver(workers: &WorkerState, mode: Mode, interval: CheckpointId) {

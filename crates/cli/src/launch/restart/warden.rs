@@ -157,6 +157,8 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     if streams == Streams::Heads {
         input::note_source(&warden);
         obey_head(&warden);
+    } else {
+        super::user_signals::start_sharing(warden.clone());
     }
     if let Some(mut signals) = terminations {
         let warden = warden.clone();
@@ -275,6 +277,8 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
                 _ = term.with(|state| term.take(state, *from, *note))
             }
             (Message::Note(_), None) => return,
+            (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
+            (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
     }
 }
@@ -309,7 +313,9 @@ fn beat(warden: &Warden) {
         let (news, is_formed) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
-            links.iter().for_each(|(machine, link)| drop(link.send(agreement.beat_for(*machine, now))));
+            links.iter().for_each(|(machine, link)| {
+                drop(link.send(Message::Beat(Box::new(agreement.beat_for(*machine, now)))))
+            });
             let missing = || names(agreement.missing(now));
             let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));
             if !awaited.is_empty() && std::mem::replace(&mut told, number) != number {
@@ -341,7 +347,7 @@ fn beat(warden: &Warden) {
             let agreement = &mut state.logic.agreement;
             let receivers = BTreeSet::from_iter(agreement.receivers());
             for (machine, link) in links.iter().filter(|(machine, _)| receivers.contains(machine)) {
-                drop(link.send(agreement.beat_for(*machine, warden.now())));
+                drop(link.send(Message::Beat(Box::new(agreement.beat_for(*machine, warden.now())))));
             }
             (agreement.news() != news).then_some(())
         });

@@ -331,15 +331,14 @@ impl<'a> Supervisor<'a> {
     /// If only this machine has been asked for an end, and the job can do without it, it is to leave. So others must be heard first.
     fn handle_signal(&mut self, signal: UserSignal) {
         let mut workers = self.survey.own().flat_map(|(_, known)| known.workers.iter().copied());
-        let is_needed = self.restarts.is_none() && workers.any(|worker| self.is_fatal(worker));
+        let is_needed = workers.any(|worker| self.is_fatal(worker));
         drop(workers);
         let is_decisive = !self.setting.is_apart() || !signal.asks_for_end() || is_needed;
         if self.setting.is_apart() {
             let first = Slot(self.setting.own_slots().start);
             self.nodes.order(first, &Order::Announce(Claim { signal, is_decisive }));
         }
-        // A warden passes signals on itself.
-        if is_decisive && self.restarts.is_none() {
+        if is_decisive {
             self.pass_on(signal);
         }
     }
@@ -409,12 +408,8 @@ impl<'a> Supervisor<'a> {
             Notice::ScriptFailed(worker, exit) => self.handle_script_failure(worker, exit),
             Notice::ScriptFailedElsewhere(worker, exit) => self.note_script_failure(worker, exit),
             Notice::Left(how) => self.handle_loss(slot, how),
-            Notice::Signalled(signal) if self.restarts.is_none() => self.pass_on(signal),
-            Notice::Signalled(_)
-            | Notice::Joined
-            | Notice::Bound
-            | Notice::Unbound { .. }
-            | Notice::Finished => {}
+            Notice::Signalled(signal) => self.pass_on(signal),
+            Notice::Joined | Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }
