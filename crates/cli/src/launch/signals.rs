@@ -212,8 +212,8 @@ fn take(signal: UserSignal) {
         _ => {
             change(|state| state.undecided += 1);
             thread::spawn(move || {
-                let (has_ended, is_for_job) = (matches!(state().stage, Stage::Ended(_)), reaches_job(signal));
-                if !is_for_job {
+                let has_ended = matches!(state().stage, Stage::Ended(_));
+                if !reaches_job(signal) {
                     interrupt(number);
                 }
                 change(|state| state.undecided -= 1);
