@@ -1,11 +1,12 @@
 //! What each argument of a system call is: a number, a descriptor, or a pointer and how the kernel uses it.
 
 use super::actions::Action;
-use super::system_call::SystemCall;
+use super::system_call::{SystemCall, borrow};
 use Argument::{Descriptor, Messages, Number, Pointer, Unknown};
 use libc::{c_int, *};
 use lockclock::interpose::Use::{self, Fills, Gathers, Reads, Scatters, Updates};
 use std::ffi::CStr;
+use std::os::fd::BorrowedFd;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 
 /// One of the six arguments of a system call.
@@ -25,6 +26,23 @@ pub enum Argument {
 }
 
 pub type Signature = [Argument; 6];
+
+/// A path, and the folder in which it begins unless it is absolute. An empty one stands for that descriptor itself.
+#[derive(Clone, Copy)]
+pub struct Name<'a> {
+    pub folder: c_int,
+    pub path: &'a CStr,
+}
+
+impl Name<'_> {
+    pub fn of_descriptor(descriptor: c_int) -> Self {
+        Self { folder: descriptor, path: c"" }
+    }
+
+    pub fn start(self) -> BorrowedFd<'static> {
+        if self.folder == AT_FDCWD { rustix::fs::CWD } else { borrow(self.folder) }
+    }
+}
 
 /// The most that Linux moves in one call.
 const MAX_TRANSFER: usize = 0x7FFF_F000;
@@ -95,29 +113,32 @@ impl SystemCall {
         Some(words.first_chunk()?.map(u64::from_ne_bytes))
     }
 
-    /// Whether it gives the working directory, looks a name up there, or hands it on to a new process.
-    pub fn uses_working_directory(self) -> bool {
+    /// The names of files among its arguments, in their order.
+    pub fn names(self) -> impl Iterator<Item = Name<'static>> {
         let signature = self.signature();
-        let is_name = |&index: &usize| match self.number {
+        let is_name = move |&index: &usize| match self.number {
+            _ if !matches!(signature[index], Pointer(Use::Text)) => false,
             SYS_memfd_create | SYS_mq_open | SYS_mq_unlink => false,
+            SYS_fgetxattr | SYS_fsetxattr | SYS_fremovexattr => false,
             SYS_symlink | SYS_symlinkat => index > 0,
             SYS_getxattr | SYS_lgetxattr | SYS_setxattr | SYS_lsetxattr | SYS_removexattr
             | SYS_lremovexattr => index == 0,
             _ => true,
         };
-        let begins_here = |&index: &usize| {
+        (0..signature.len()).filter(is_name).filter_map(move |index| {
             let has_folder = index > 0
                 && matches!(signature[index - 1], Descriptor)
                 && self.number != SYS_inotify_add_watch;
-            !has_folder || self.arguments[index - 1] as c_int == AT_FDCWD
-        };
-        let mut names = (0..signature.len())
-            .filter(|&index| matches!(signature[index], Pointer(Use::Text)))
-            .filter(is_name)
-            .filter(begins_here);
+            let folder = if has_folder { self.arguments[index - 1] as c_int } else { AT_FDCWD };
+            Some(Name { folder, path: self.text(index)? })
+        })
+    }
+
+    /// Whether it gives the working directory, looks a name up there, or hands it on to a new process.
+    pub fn uses_working_directory(self) -> bool {
         self.number == SYS_getcwd
             || self.clone_flags().is_some()
-            || names.any(|index| self.text(index).is_some_and(|name| !name.to_bytes().starts_with(b"/")))
+            || self.names().any(|name| name.folder == AT_FDCWD && !name.path.to_bytes().starts_with(b"/"))
     }
 
     /// The string that it points to.
@@ -130,7 +151,9 @@ impl SystemCall {
     fn on_descriptor(self) -> Option<Signature> {
         let [_, b, c, d, ..] = self.arguments;
         match self.number {
-            SYS_read | SYS_pread64 | SYS_getdents64 | SYS_flistxattr => of([Descriptor, Pointer(Fills(c))]),
+            SYS_read | SYS_pread64 | SYS_getdents | SYS_getdents64 | SYS_flistxattr => {
+                of([Descriptor, Pointer(Fills(c))])
+            }
             SYS_write | SYS_pwrite64 => of([Descriptor, Pointer(Reads(c))]),
             SYS_readv | SYS_preadv | SYS_preadv2 => of([Descriptor, Pointer(Scatters(count(c)))]),
             SYS_writev | SYS_pwritev | SYS_pwritev2 => of([Descriptor, Pointer(Gathers(count(c)))]),
@@ -203,6 +226,9 @@ impl SystemCall {
             SYS_readlink => of([TEXT, Pointer(Fills(count(c)))]),
             SYS_readlinkat => of([Descriptor, TEXT, Pointer(Fills(count(d)))]),
             SYS_utimensat => of([Descriptor, TEXT, reads::<[timespec; 2]>()]),
+            SYS_futimesat => of([Descriptor, TEXT, reads::<[timeval; 2]>()]),
+            SYS_utimes => of([TEXT, reads::<[timeval; 2]>()]),
+            SYS_utime => of([TEXT, reads::<utimbuf>()]),
             SYS_getxattr | SYS_lgetxattr => of([TEXT, TEXT, Pointer(Fills(d))]),
             SYS_setxattr | SYS_lsetxattr => of([TEXT, TEXT, Pointer(Reads(d))]),
             SYS_listxattr | SYS_llistxattr => of([TEXT, Pointer(Fills(c))]),

@@ -1,6 +1,7 @@
 //! Which bytes of which open file a system call reads, and which it changes.
 
 use super::system_call::SystemCall;
+use super::system_calls::{Deed, deeds};
 use libc::*;
 use std::ffi::CStr;
 
@@ -15,12 +16,34 @@ pub struct Span {
 }
 
 pub const TO_END: u64 = u64::MAX;
+/// The commands by which `fcntl` takes or gives up a lock.
+const LOCKING: [c_int; 4] = [F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW];
 
 fn span(descriptor: usize, offset: Option<u64>, length: u64) -> Option<Span> {
     Some(Span { descriptor: descriptor as c_int, offset, length })
 }
 
 impl SystemCall {
+    pub fn deed(self) -> Deed {
+        let [first, second, ..] = self.arguments.map(|argument| argument as c_int);
+        match deeds::of(self.number) {
+            Deed::Lock if self.number == SYS_fcntl && !LOCKING.contains(&second) => Deed::Nothing,
+            Deed::Close(1) if first == second => Deed::Nothing,
+            deed => deed,
+        }
+    }
+
+    /// The flags with which it opens a file by name.
+    pub fn open_flags(self) -> Option<c_int> {
+        match self.number {
+            SYS_open => Some(self.arguments[1] as c_int),
+            SYS_openat => Some(self.arguments[2] as c_int),
+            SYS_openat2 => self.words(2).map(|[flags]| flags as c_int),
+            SYS_creat => Some(O_WRONLY | O_CREAT | O_TRUNC),
+            _ => None,
+        }
+    }
+
     /// What it reads, looks at, dates or puts on the disk.
     pub fn source(self) -> Option<Span> {
         let [a, b, c, d, e, _] = self.arguments;

@@ -7,7 +7,7 @@
 use crate::base::context::{IS_DEPUTY, MAIN, me};
 use crate::base::rights;
 use crate::remote::pieces::{Kind, Line};
-use crate::remote::{self, INTERRUPT, descriptors};
+use crate::remote::{self, INTERRUPT, coherence, descriptors};
 use crate::trap::{dispatch, strays};
 use lockclock::next;
 use lockclock::runtime::{self, mail};
@@ -37,6 +37,7 @@ pub fn is_any_busy() -> bool {
 
 /// Begins to take RPCs. The caller must have all signals blocked, so that none goes to these threads.
 pub fn start() {
+    coherence::start();
     spawn(deal_requests);
     if me() == MAIN {
         spawn(|| strays::watch());
@@ -61,10 +62,14 @@ fn deal_requests() {
         let Mail::Request(bytes) = mail else {
             deputies.remove(&caller.worker).inspect(Deputy::interrupt);
             strays::forget(caller.worker);
+            coherence::forget(caller.worker);
             continue;
         };
         if Kind::of(&bytes) == Kind::Note {
             strays::receive(caller, &bytes, || spawn(|| strays::watch_own()));
+            continue;
+        } else if Kind::of(&bytes) == Kind::Token {
+            coherence::receive(caller, &bytes, spawn);
             continue;
         }
         let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
@@ -83,7 +88,6 @@ impl Deputy {
             IS_DEPUTY.set(true);
             // SAFETY: it takes no pointer.
             own.get_or_init(|| unsafe { next!(fn pthread_self() -> libc::pthread_t)() });
-            dispatch::watch_thread();
             serve(ToCaller { caller, queue });
             dispatch::stop_watching();
         });
@@ -118,6 +122,9 @@ impl Line for ToCaller {
 fn serve(mut line: ToCaller) {
     while let Some(request) = line.receive_whole() {
         BUSY.fetch_add(1, SeqCst);
+        if !dispatch::is_watched() {
+            dispatch::watch_thread();
+        }
         let response = remote::run(request);
         line.send_whole(&response.head, &[&response.bulk]);
         BUSY.fetch_sub(1, SeqCst);

@@ -19,7 +19,7 @@ use crate::libraries::loader;
 use crate::restart::{effects, files};
 use crate::services::{output, settings};
 use crate::stdlib::clocks;
-use crate::trap::dispatch::{SYS_USER_DISPATCH, is_watched, trapped_call};
+use crate::trap::dispatch::{SYS_USER_DISPATCH, is_watched, serve_watched, trapped_call};
 use crate::trap::{channels, confinement, first_id, pointers, shelter};
 use libc::{REG_RAX, REG_RIP, c_int, ucontext_t};
 use lockclock::runtime;
@@ -54,7 +54,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
                 let make = |call| shelter::is_needed_for(call).then(|| SystemCall::make_staged(call));
                 shelter::whole(call, |call| rank::consider(call).or_else(|| make(call)))
             }),
-        true => files::concerns(call).then(|| call.make()),
+        true => serve_watched(call),
         false => loader::steer(call, site as usize)
             .or_else(|| services::serve_anyone(call, site as usize, context))
             .or_else(|| crate::trust::around_system_call(call, consider)),

@@ -7,7 +7,7 @@ use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
 use crate::base::{arenas, guards, signals, stack, stop};
 use crate::locks::stalled;
-use crate::remote::descriptors;
+use crate::remote::{coherence, descriptors};
 use crate::services::output::stand_ins;
 use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
@@ -165,6 +165,7 @@ fn leave(value: u64) -> ! {
     // A deputy that has just waited for the last child has yet to say how it ended.
     while has_children && children::are_left()
         || mappings::are_any_lent()
+        || coherence::keeps_any()
         || stand_ins::are_any_used()
         || timers::are_any_armed()
         || deputy::is_any_busy()

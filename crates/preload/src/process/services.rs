@@ -8,7 +8,7 @@ use crate::base::signal_set::Signals;
 use crate::base::signals::HAS_FORMER_ID;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service};
-use crate::remote::vacancies;
+use crate::remote::{coherence, vacancies};
 use crate::restart::files;
 use crate::services::{mappings, output, settings, streams};
 use crate::synchronisation;
@@ -155,7 +155,10 @@ fn wait_for_child(call: SystemCall) -> Emulated {
 
 /// Whether a stub will not do, whoever makes the call.
 pub fn needs_making(call: SystemCall) -> bool {
-    pointers::may_be_shared(call) || files::concerns(call) || call.sleeps_until().is_some()
+    pointers::may_be_shared(call)
+        || files::concerns(call)
+        || call.sleeps_until().is_some()
+        || coherence::concerns(call)
 }
 
 /// Makes the program's call, unless a stub will do.

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How often a caller looks whether its RPC should be interrupted, and says so again if it should.
-const INTERRUPT_POLL: Duration = Duration::from_millis(10);
+pub const INTERRUPT_POLL: Duration = Duration::from_millis(10);
 /// How long a fatal signal waits for an RPC that cannot be interrupted. Then the process dies without its last words.
 const DYING_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a thread keeps its pages while its output is being written. Whoever reads that may need one of them.
@@ -70,16 +70,12 @@ impl Line for Caller<'_> {
     }
 
     fn receive(&mut self) -> Option<ByteBuf> {
-        let (mut end, withholds_until) = (None, Deadline::after(WITHHOLDING_PATIENCE));
+        let (mut mortality, withholds_until) = (Mortality::default(), Deadline::after(WITHHOLDING_PATIENCE));
         loop {
             if withholds_until.has_passed() {
                 runtime::ordering::stop_withholding();
             }
-            if let Some(signal) = runtime::deferred_fatal()
-                && end.get_or_insert_with(|| Deadline::after(DYING_PATIENCE)).has_passed()
-            {
-                runtime::die(signal);
-            }
+            mortality.heed();
             match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
                 Some(Mail::Response(mail)) => return Some(mail),
                 Some(_) => return None,
@@ -91,7 +87,22 @@ impl Line for Caller<'_> {
     }
 }
 
+/// Lets a fatal signal end a thread that waits for another process, with its handlers held off.
+#[derive(Default)]
+pub struct Mortality(Option<Deadline>);
+
+impl Mortality {
+    /// To be called now and then.
+    pub fn heed(&mut self) {
+        if let Some(signal) = runtime::deferred_fatal()
+            && self.0.get_or_insert_with(|| Deadline::after(DYING_PATIENCE)).has_passed()
+        {
+            runtime::die(signal);
+        }
+    }
+}
+
 /// The node tells a process's first thread. For any other, that signal means that it is to halt.
-fn has_job_ended() -> bool {
+pub fn has_job_ended() -> bool {
     runtime::deferred().any(|signal| signal == JOB_ENDED) && own_thread() == own_process()
 }

@@ -7,6 +7,7 @@
 //! its pointer, and an argument.
 
 mod caller;
+pub mod coherence;
 pub mod descriptors;
 pub mod handover;
 pub mod identity;

@@ -21,11 +21,20 @@ pub enum Kind {
     Interrupt,
     /// It is no part of an RPC, and is not for a deputy.
     Note,
+    /// Nor is this, which is about the [token](super::coherence) of a file.
+    Token,
 }
 
 impl Kind {
-    const ALL: [Self; 6] =
-        [Self::Part, Self::Paced, Self::Last, Self::Acknowledgement, Self::Interrupt, Self::Note];
+    const ALL: [Self; 7] = [
+        Self::Part,
+        Self::Paced,
+        Self::Last,
+        Self::Acknowledgement,
+        Self::Interrupt,
+        Self::Note,
+        Self::Token,
+    ];
 
     pub fn of(mail: &[u8]) -> Self {
         Self::ALL[usize::from(*mail.last().expect("the same library wrote it"))]

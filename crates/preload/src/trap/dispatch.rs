@@ -1,11 +1,15 @@
 //! Linux's *syscall user dispatch*, which turns each of a thread's system calls from outside this library into a `SIGSYS`.
 
 use crate::base::actions::{change_action, keep_signal, restorer};
+use crate::base::context::is_deputy;
 use crate::base::image;
 use crate::base::signal_set::Signals;
-use crate::base::system_call::SystemCall;
-use crate::restart::is_active;
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_calls::Deed;
+use crate::remote::coherence;
+use crate::restart::{files, is_active};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RSI, c_int, siginfo_t, ucontext_t};
+use rustix::io::Errno;
 use std::cell::Cell;
 use std::io;
 use std::sync::OnceLock;
@@ -57,9 +61,9 @@ thread_local! {
     static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Traps the calls of a thread that is not the program's, if the job restarts.
+/// Traps the calls of a thread that is not the program's, if the job restarts or its files have [tokens](coherence).
 pub fn watch_thread() {
-    IS_WATCHED.set(is_active());
+    IS_WATCHED.set(is_active() || coherence::is_in_use());
     watch_again();
 }
 
@@ -69,7 +73,17 @@ pub fn watch_again() {
     }
 }
 
-/// Whether the calling thread's calls are trapped only so that the warden hears of changes to files.
+/// Whether the calling thread's calls are trapped only for what they do to files.
 pub fn is_watched() -> bool {
     IS_WATCHED.get()
+}
+
+/// Makes a call of such a thread, unless a stub will do.
+pub fn serve_watched(call: SystemCall) -> Emulated {
+    // A deputy's interrupts are the signal that traps its calls, so it cannot block them. None is meant for a write.
+    let writes = is_deputy() && matches!(call.deed(), Deed::Write { .. });
+    (writes || files::concerns(call) || coherence::concerns(call)).then(|| {
+        let mut results = std::iter::repeat_with(|| coherence::make(call, SystemCall::make));
+        results.find(|result| !writes || *result != Err(Errno::INTR)).expect("there is always another")
+    })
 }

@@ -3,7 +3,7 @@
 use crate::base::signature::Argument;
 use crate::base::stop;
 use crate::base::system_call::{Operands, SystemCall};
-use crate::remote::{self, descriptors};
+use crate::remote::{self, coherence, descriptors};
 use libc::{c_int, iovec};
 use lockclock::interpose::{Stage, Use};
 use lockclock_memory::PAGE_SIZE;
@@ -138,8 +138,10 @@ impl Rpc {
         }
         // SAFETY: every pointer leads to a copy that is as long as the original, and the call says how much it has filled.
         let result = unsafe {
-            remote::interruptibly(|| SystemCall::new(call.number, call.arguments).make())
-                .inspect(|&filled| bulk.set_len(bulk.len() + filled.min(room)))
+            coherence::make(SystemCall::new(call.number, call.arguments), |it| {
+                remote::interruptibly(|| it.make())
+            })
+            .inspect(|&filled| bulk.set_len(bulk.len() + filled.min(room)))
         };
         bulk.drain(..padding + self.bytes(Way::There));
         Some(result.map_err(Errno::raw_os_error))

@@ -8,6 +8,7 @@ use crate::base::signature::Argument;
 use crate::base::system_call::SystemCall;
 use crate::base::{layout, stop};
 use crate::libraries::reach;
+use crate::remote::coherence;
 use crate::services::mappings;
 use lockclock::interpose::{Messages, Stage, Use};
 use lockclock::runtime;
@@ -71,7 +72,7 @@ pub fn take_completions(call: SystemCall) -> Result<usize, Errno> {
 impl SystemCall {
     /// Makes it, once, with private copies of any shared memory that it uses.
     pub fn make_staged(self) -> Result<usize, Errno> {
-        self.make_staged_by(Self::make)
+        self.make_staged_by(|call| coherence::make(call, Self::make))
     }
 
     /// The same, where `make` makes the call that has the copies.

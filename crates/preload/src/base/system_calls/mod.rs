@@ -1,9 +1,12 @@
 //! What the runtime does with each system call. One [table](table::ROWS) says so, for the handler of trapped calls, for `restart`,
 //! and for the manual.
 
+pub(super) mod deeds;
 #[cfg(test)]
 mod page;
 mod table;
+
+pub use deeds::Deed;
 
 /// Higher than any call's number.
 const NUMBERS: usize = 512;

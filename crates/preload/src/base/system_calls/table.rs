@@ -36,21 +36,21 @@ pub const ROWS: &[Row] = rows! {
         __NR_vmsplice __NR_stat __NR_fstat __NR_lstat __NR_newfstatat __NR_statx __NR_statfs __NR_fstatfs __NR_access
         __NR_faccessat __NR_faccessat2 __NR_readlink __NR_readlinkat __NR_getdents64 __NR_getxattr __NR_lgetxattr
         __NR_fgetxattr __NR_listxattr __NR_llistxattr __NR_flistxattr __NR_fsync __NR_fdatasync __NR_syncfs
-        __NR_sync_file_range __NR_fadvise64 __NR_readahead __NR_inotify_add_watch __NR_inotify_rm_watch __NR_memfd_create;
+        __NR_sync_file_range __NR_fadvise64 __NR_readahead __NR_inotify_add_watch __NR_inotify_rm_watch __NR_memfd_create
+        __NR_getdents;
     Supported(&[Descriptors]), Undone => __NR_pwrite64 __NR_pwritev __NR_pwritev2 __NR_copy_file_range __NR_splice
         __NR_ftruncate __NR_fallocate __NR_truncate __NR_openat2 __NR_unlink __NR_unlinkat __NR_rmdir __NR_rename
         __NR_renameat __NR_renameat2 __NR_mkdir __NR_mkdirat __NR_mknod __NR_mknodat __NR_symlink __NR_symlinkat __NR_chmod
-        __NR_fchmod __NR_fchmodat __NR_fchmodat2 __NR_utimensat;
+        __NR_fchmod __NR_fchmodat __NR_fchmodat2 __NR_utimensat __NR_utime __NR_utimes __NR_futimesat;
     Supported(&[Descriptors]), Judged => __NR_ioctl __NR_chown __NR_fchown __NR_lchown __NR_fchownat;
     Supported(&[Descriptors]), Irreversible("made a hard link") => __NR_link __NR_linkat;
     Supported(&[Descriptors]), Irreversible("changed a file's extended attributes") => __NR_setxattr __NR_fsetxattr
         __NR_lsetxattr __NR_removexattr __NR_fremovexattr __NR_lremovexattr;
     Supported(&[Completions]), Repeatable => __NR_io_getevents;
     Supported(&[Masks, Completions]), Repeatable => __NR_io_pgetevents;
-    Harmless, Repeatable => __NR_pipe __NR_pipe2 __NR_getcwd __NR_getdents __NR_sync __NR_cachestat __NR_name_to_handle_at
+    Harmless, Repeatable => __NR_pipe __NR_pipe2 __NR_getcwd __NR_sync __NR_cachestat __NR_name_to_handle_at
         __NR_inotify_init __NR_inotify_init1 __NR_eventfd __NR_eventfd2 __NR_io_setup __NR_io_destroy __NR_io_cancel
         __NR_ustat __NR_sysfs __NR_statmount __NR_listmount;
-    Harmless, Undone => __NR_utime __NR_utimes __NR_futimesat;
     Harmless, Irreversible("used io_submit") => __NR_io_submit;
     Harmless, Irreversible("used quotactl") => __NR_quotactl __NR_quotactl_fd;
     Absent, Irreversible("used io_uring") => __NR_io_uring_setup __NR_io_uring_enter __NR_io_uring_register;

@@ -212,6 +212,7 @@ pub fn flush_regular_files((): ()) {
 /// For the process's first thread, once the job has ended. There is much to do only if nobody has conducted that.
 fn flush_and_exit() -> ! {
     IS_PROGRAMS.set(false);
+    crate::remote::coherence::note_jobs_end();
     dispatch::stop_watching();
     dispatch::watch_thread();
     output::flush_without_main();

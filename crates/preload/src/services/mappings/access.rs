@@ -6,6 +6,7 @@
 
 use crate::base::context::me;
 use crate::base::system_call::borrow;
+use crate::remote::coherence::{self, Want};
 use crate::remote::identity::{Identity, status};
 use crate::remote::opened::{Holder, Opened, Reopened, Trail};
 use crate::remote::{self, Carried};
@@ -47,7 +48,7 @@ pub type Stores = (u64, Vec<(u16, u8)>);
 
 impl Facts {
     fn of(file: BorrowedFd) -> Result<Self, Errno> {
-        let status = status(file)?;
+        let status = coherence::using(file, Want::Read, || status(file))?;
         Ok(Self {
             size: status.st_size as u64,
             is_linked: status.st_nlink > 0,
@@ -103,19 +104,21 @@ impl File<'_> {
     }
 
     pub fn sync(self) -> Result<(), Errno> {
-        self.run(|file, ()| rustix::fs::fdatasync(file), ())
+        self.run(|file, ()| coherence::sync(file), ())
     }
 
     /// Fills private memory from an offset, and gives how much the file had for that.
     pub fn read(self, into: &mut [u8], offset: u64) -> Result<usize, Errno> {
         if let Self::Here(file) = self {
-            let mut done = 0;
-            while done < into.len()
-                && let count @ 1.. = pread(file, &mut into[done..], offset + done as u64)?
-            {
-                done += count;
-            }
-            return Ok(done);
+            return coherence::using(file, Want::Read, || {
+                let mut done = 0;
+                while done < into.len()
+                    && let count @ 1.. = pread(file, &mut into[done..], offset + done as u64)?
+                {
+                    done += count;
+                }
+                Ok(done)
+            });
         }
         let read = |file: BorrowedFd, (offset, length)| {
             let mut piece = vec![0; length];
@@ -130,25 +133,7 @@ impl File<'_> {
 
     /// Makes stores that lie within the file. They go through a real mapping, since `pwrite` may only append.
     pub fn store(self, pages: Vec<Stores>) -> Result<(), Errno> {
-        let store = |file: BorrowedFd, pages: Vec<Stores>| {
-            for (offset, stores) in pages {
-                let (Some(&(first, _)), Some(&(last, _))) = (stores.first(), stores.last()) else { continue };
-                let length = usize::from(last - first) + 1;
-                restart::files::before_write(file.as_raw_fd(), Some(offset + u64::from(first)), length);
-                let access = ProtFlags::READ | ProtFlags::WRITE;
-                // SAFETY: the kernel picks a free address, and each place is within the page and the file.
-                unsafe {
-                    let real = mmap(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::SHARED, file, offset)?;
-                    restart::files::hold_lease();
-                    stores
-                        .iter()
-                        .for_each(|&(at, byte)| real.cast::<u8>().add(at.into()).write_volatile(byte));
-                    munmap(real, PAGE_SIZE)?;
-                }
-            }
-            Ok(())
-        };
-        self.run(store, pages)
+        self.run(|file, pages| coherence::using(file, Want::Write, || store_here(file, pages)), pages)
     }
 
     /// Runs `work` where the descriptor is. It fails with `ENOENT` if that has been closed, or its process has ended.
@@ -167,6 +152,23 @@ impl File<'_> {
         let result = remote::try_ask(holder.worker, serve, (holder, work as usize, argument)).flatten();
         result.ok_or(Errno::NOENT)?.map_err(Errno::from_raw_os_error)
     }
+}
+
+fn store_here(file: BorrowedFd, pages: Vec<Stores>) -> Result<(), Errno> {
+    for (offset, stores) in pages {
+        let (Some(&(first, _)), Some(&(last, _))) = (stores.first(), stores.last()) else { continue };
+        let length = usize::from(last - first) + 1;
+        restart::files::before_write(file.as_raw_fd(), Some(offset + u64::from(first)), length);
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks a free address, and each place is within the page and the file.
+        unsafe {
+            let real = mmap(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::SHARED, file, offset)?;
+            restart::files::hold_lease();
+            stores.iter().for_each(|&(at, byte)| real.cast::<u8>().add(at.into()).write_volatile(byte));
+            munmap(real, PAGE_SIZE)?;
+        }
+    }
+    Ok(())
 }
 
 type Work<A, R> = fn(BorrowedFd, A) -> Result<R, Errno>;

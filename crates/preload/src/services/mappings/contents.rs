@@ -136,7 +136,8 @@ impl Window {
             let within = Vec::from_iter(within.filter(|piece| !piece.is_empty()));
             let stores = within.iter().map(|piece| self.take_stores(piece, foreign, occasion));
             runtime::pause::forbidden(|| match (file, file.is_sealed()) {
-                (File::Here(file), false) => self.store(file, &within, stores),
+                // A file's token must not be kept while shared memory is read.
+                (File::Here(file), false) if !self.state.is_networked => self.store(file, &within, stores),
                 (_, is_sealed) => self.send(file, is_sealed, stores),
             })?;
             if occasion == Occasion::Syncing { file.sync() } else { Ok(()) }
@@ -191,7 +192,7 @@ impl Window {
         }
     }
 
-    /// The same for a file that is open in another process, or is sealed.
+    /// The same for a file that is open in another process, is on a network's file system, or is sealed.
     fn send(&self, file: File, is_sealed: bool, stores: impl Iterator<Item = Stores>) -> Result<(), Errno> {
         let mut stores = stores.peekable();
         while stores.peek().is_some() {

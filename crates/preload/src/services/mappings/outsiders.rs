@@ -132,6 +132,7 @@ pub fn keep_in_step(moment: Moment) {
 
 /// To be told when a child has been waited for. All windows then show what it has written.
 pub fn after_wait() {
+    remote::coherence::after_wait();
     catch_up_with_outside();
     if !runtime::in_handler() && !WATCHED.with(std::mem::take).is_empty() {
         watch::end();

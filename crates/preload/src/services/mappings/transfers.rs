@@ -90,6 +90,7 @@ pub fn before_spawn() {
     if are_any() && !runtime::in_handler() {
         write_back_all(Occasion::Reading);
     }
+    remote::coherence::before_spawn();
 }
 
 /// An open file that has shared mappings.

@@ -10,6 +10,7 @@ use super::PIECE_BYTES;
 use crate::base::context::{ProcessWide, is_deputy};
 use crate::base::layout::VIEWS;
 use crate::base::system_call::SystemCall;
+use crate::remote::coherence::{self, Want};
 use crate::remote::identity::Identity;
 use crate::remote::opened::Trail;
 use crate::remote::parked;
@@ -46,6 +47,7 @@ impl Real {
 
     /// Maps a file for reading, in one step with unmapping what is at `start`. Without that the kernel picks a place.
     fn of(file: BorrowedFd, offset: u64, start: Option<usize>, length: usize) -> Result<Self, Errno> {
+        coherence::using(file, Want::Read, || ());
         // A client of NFS then finds that what it has cached is stale. `mmap` reports any real fault.
         _ = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::CTIME);
         let flags = MapFlags::PRIVATE | start.map_or(MapFlags::empty(), |_| MapFlags::FIXED);
@@ -194,6 +196,9 @@ pub fn renew((start, part): (usize, Range<usize>)) {
         match Real::of(file.as_fd(), attached.offset, Some(old.start), old.len()) {
             Ok(same_place) => std::mem::forget(same_place),
             Err(_) => drop(own.attached.remove(&start)),
+        }
+        if !part.is_empty() {
+            coherence::drop_unmapped_pages(file.as_fd());
         }
         parked::close(file);
     });

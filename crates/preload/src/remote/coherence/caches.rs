@@ -1,0 +1,191 @@
+//! Which file systems have a cache on each machine, and how Linux is made to drop what that has.
+
+use super::messages::{Cache, Key};
+use crate::base::context::{ProcessWide, me};
+use crate::base::signature::Name;
+use crate::remote::identity::Identity;
+use crate::remote::parked;
+use lockclock_sys::clock;
+use rustc_hash::FxBuildHasher;
+use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Stat, StatxFlags};
+use rustix::fs::{fadvise, fstatfs, major, makedev, open, openat, statat, statx};
+use rustix::io::{Errno, read};
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+
+/// The kinds of file system without a block device that only one kernel has, or that keep their caches in agreement themselves.
+/// Any other is taken to be like NFS.
+const COHERENT: [libc::c_long; 21] = {
+    use libc::*;
+    const RAMFS: c_long = 0x8584_58f6;
+    const ZFS: c_long = 0x2fc1_2fc1;
+    const MQUEUE: c_long = 0x1980_0202;
+    const LUSTRE: c_long = 0x0bd0_0bd0;
+    const GPFS: c_long = 0x4750_4653;
+    const ANONYMOUS: c_long = 0x0904_1934;
+    const PIDFS: c_long = 0x5049_4446;
+    [
+        TMPFS_MAGIC,
+        BTRFS_SUPER_MAGIC,
+        OVERLAYFS_SUPER_MAGIC,
+        HUGETLBFS_MAGIC,
+        PROC_SUPER_MAGIC,
+        SYSFS_MAGIC,
+        CGROUP_SUPER_MAGIC,
+        CGROUP2_SUPER_MAGIC,
+        DEVPTS_SUPER_MAGIC,
+        DEBUGFS_MAGIC,
+        TRACEFS_MAGIC,
+        SECURITYFS_MAGIC,
+        AUTOFS_SUPER_MAGIC,
+        NSFS_MAGIC,
+        RAMFS,
+        ZFS,
+        MQUEUE,
+        LUSTRE,
+        GPFS,
+        ANONYMOUS,
+        PIDFS,
+    ]
+};
+
+/// What this process has found out since it last moved.
+struct Known {
+    moves: u32,
+    machine: Option<u64>,
+    /// By device.
+    is_coherent: BTreeMap<u64, bool>,
+}
+
+static KNOWN: ProcessWide<Known> = ProcessWide::new(Known::after(0));
+
+impl Known {
+    const fn after(moves: u32) -> Self {
+        Self { moves, machine: None, is_coherent: BTreeMap::new() }
+    }
+}
+
+fn with_known<R>(work: impl FnOnce(&mut Known) -> R) -> R {
+    KNOWN.with(|known| {
+        if known.moves != clock::moves() {
+            *known = Known::after(clock::moves());
+        }
+        work(known)
+    })
+}
+
+/// Whether this process has met any such file system.
+pub fn are_any_known() -> bool {
+    KNOWN.with(|known| known.is_coherent.values().any(|is_coherent| !is_coherent))
+}
+
+/// Stands for the running kernel. A worker that may not ask which that is counts as a machine of its own.
+pub fn machine() -> u64 {
+    let boot = || {
+        let file = open(c"/proc/sys/kernel/random/boot_id", OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let mut id = [0; 64];
+        read(file, &mut id).ok().map(|_| FxBuildHasher.hash_one(id))
+    };
+    with_known(|known| *known.machine.get_or_insert_with(|| boot().unwrap_or(me().0.into())))
+}
+
+/// A file, as far as this machine knows.
+#[derive(Clone, Copy)]
+pub struct Found {
+    pub kind: FileType,
+    /// `None` unless it is a regular file or a folder of which each machine has a cache.
+    pub key: Option<Key>,
+}
+
+/// A name, and whether a symbolic link at its end is followed.
+#[derive(Clone, Copy)]
+pub struct Subject<'a>(pub Name<'a>, pub bool);
+
+impl Subject<'_> {
+    pub fn of_descriptor(descriptor: libc::c_int) -> Self {
+        Self(Name::of_descriptor(descriptor), true)
+    }
+
+    pub fn descriptor(self) -> Option<libc::c_int> {
+        (self.0.path.is_empty() && self.0.folder >= 0).then_some(self.0.folder)
+    }
+
+    fn flags(self) -> AtFlags {
+        if self.1 { AtFlags::EMPTY_PATH } else { AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW }
+    }
+
+    pub fn status(self) -> Result<Stat, Errno> {
+        match self.descriptor() {
+            Some(_) => rustix::fs::fstat(self.0.start()),
+            None => statat(self.0.start(), self.0.path, self.flags()),
+        }
+    }
+
+    pub fn find(self) -> Option<Found> {
+        let status = self.status().ok()?;
+        let (kind, device) = (FileType::from_raw_mode(status.st_mode), status.st_dev);
+        let is_cached = (kind.is_file() || kind.is_dir()) && major(device) == 0 && !self.is_coherent(device);
+        let key = || Key { inode: status.st_ino, cache: Cache { machine: machine(), device } };
+        Some(Found { kind, key: is_cached.then(key) })
+    }
+
+    /// It asks no server, and so flushes no other file.
+    pub fn is_known_as(self, key: Key) -> bool {
+        let found =
+            statx(self.0.start(), self.0.path, self.flags() | AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
+        let numbers = found.map(|it| (makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino));
+        numbers.or_else(|_| self.status().map(|it| (it.st_dev, it.st_ino)))
+            == Ok((key.cache.device, key.inode))
+    }
+
+    fn is_coherent(self, device: u64) -> bool {
+        with_known(|known| known.is_coherent.get(&device).copied()).unwrap_or_else(|| {
+            let system = match self.descriptor() {
+                Some(_) => fstatfs(self.0.start()),
+                None => self.reach().and_then(fstatfs),
+            };
+            let Ok(is_coherent) = system.map(|it| COHERENT.contains(&it.f_type)) else { return false };
+            with_known(|known| known.is_coherent.insert(device, is_coherent));
+            is_coherent
+        })
+    }
+
+    /// A descriptor that only keeps the file. Closing it drops no lock.
+    pub fn reach(self) -> Result<OwnedFd, Errno> {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        match self.descriptor() {
+            Some(number) => open(format!("/proc/self/fd/{number}"), flags, Mode::empty()),
+            None if self.0.path.is_empty() => open(c".", flags, Mode::empty()),
+            None if self.1 => openat(self.0.start(), self.0.path, flags, Mode::empty()),
+            None => openat(self.0.start(), self.0.path, flags | OFlags::NOFOLLOW, Mode::empty()),
+        }
+    }
+
+    /// Has the kernel ask the server for the attributes. If a folder's have changed, it looks that folder's names up again.
+    /// An error is left for the program's own call to meet.
+    pub fn renew_attributes(self) {
+        _ = statx(
+            self.0.start(),
+            self.0.path,
+            self.flags() | AtFlags::STATX_FORCE_SYNC,
+            StatxFlags::BASIC_STATS,
+        );
+    }
+
+    /// The same, and drops the pages of a regular file.
+    ///
+    /// Opening it is what nfs(5) names for that, and is all that some other clients heed. But it does not do: a server's times may
+    /// be too coarse to show a change, and Linux keeps its pages for as long as the file is open for writing.
+    pub fn renew(self) {
+        self.renew_attributes();
+        let again = self.reach().and_then(|reached| {
+            let link = format!("/proc/self/fd/{}", reached.as_raw_fd());
+            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            parked::take_readable(Identity::of(reached.as_fd())?)
+                .map_or_else(|| open(link, flags, Mode::empty()), Ok)
+        });
+        _ = fadvise(again.as_ref().map_or(self.0.start(), AsFd::as_fd), 0, None, Advice::DontNeed);
+        again.into_iter().for_each(parked::close);
+    }
+}

@@ -1,0 +1,224 @@
+//! The manager's side of the tokens. It runs in `main`'s process, and makes no system call.
+//!
+//! The requests for one file are served in turn. Each is granted once all whom it concerns have answered a recall.
+
+use super::messages::{Cache, Grant, Key, Recall, Right, Want};
+use lockclock_protocol::WorkerId;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// A worker, and the cache through which it uses a file.
+pub type Client = (WorkerId, Cache);
+
+#[derive(Debug, PartialEq)]
+pub enum Order {
+    Grant(Grant),
+    Recall(Recall),
+}
+
+#[derive(Default)]
+pub struct Manager {
+    /// By inode, the files that some worker holds or wants.
+    files: BTreeMap<u64, File>,
+    /// By inode, the cache through which the job has written a file, or `None` if there are several.
+    writers: BTreeMap<u64, Option<Cache>>,
+    /// Whether that has been lost, so that any cache may be stale.
+    has_forgotten: bool,
+    outbox: Vec<(WorkerId, Key, Order)>,
+}
+
+#[derive(Default)]
+struct File {
+    holders: BTreeMap<Client, Holder>,
+    /// Those that keep the file for others, since they have removed it.
+    keepers: BTreeSet<Client>,
+    requests: VecDeque<(Client, Want)>,
+    /// Once the first request has had its recalls: those who have yet to answer.
+    awaited: Option<BTreeSet<Client>>,
+}
+
+/// One that has no right is listed for as long as it has the file open.
+struct Holder {
+    right: Right,
+    /// Whether another cache may have written since its last grant.
+    is_stale: bool,
+}
+
+impl Manager {
+    /// For a job that has gone back to a checkpoint.
+    pub fn without_history() -> Self {
+        Self { has_forgotten: true, ..Self::default() }
+    }
+
+    pub fn handle_want(&mut self, worker: WorkerId, key: Key, want: Want) {
+        self.files.entry(key.inode).or_default().requests.push_back(((worker, key.cache), want));
+        self.advance(key.inode);
+    }
+
+    pub fn handle_yielded(&mut self, worker: WorkerId, key: Key, is_open: bool) {
+        let (client, Some(file)) = ((worker, key.cache), self.files.get_mut(&key.inode)) else { return };
+        if file.awaited.as_mut().is_some_and(|awaited| awaited.remove(&client)) {
+            if !is_open && file.holders.get(&client).is_some_and(|it| it.right == Right::None) {
+                file.holders.remove(&client);
+            }
+            self.advance(key.inode);
+        }
+    }
+
+    /// A process that has ended has closed its files, and so sent on what it wrote. Its requests stay in their places.
+    pub fn handle_gone(&mut self, worker: WorkerId) {
+        let mut concerned = Vec::new();
+        for (&inode, file) in &mut self.files {
+            let is_its = |client: &Client| client.0 == worker;
+            let requesters = file.requests.iter().map(|(client, _)| client);
+            let known = file.holders.keys().chain(&file.keepers).chain(file.awaited.iter().flatten());
+            let its: BTreeSet<_> = known.chain(requesters).copied().filter(is_its).collect();
+            file.holders.retain(|client, _| !is_its(client));
+            file.keepers.retain(|client| !is_its(client));
+            file.awaited.iter_mut().for_each(|awaited| awaited.retain(|client| !is_its(client)));
+            file.requests.iter_mut().filter(|it| is_its(&it.0)).for_each(|it| it.1 = Want::Close);
+            concerned.extend((!its.is_empty()).then_some(inode));
+            file.requests.extend(its.into_iter().map(|client| (client, Want::Close)));
+        }
+        concerned.into_iter().for_each(|inode| self.advance(inode));
+    }
+
+    /// The files of which a machine other than this may have writes that the server lacks.
+    pub fn written_beyond(&self, machine: u64) -> Vec<u64> {
+        let writes =
+            |((_, cache), it): (&Client, &Holder)| it.right == Right::Write && cache.machine != machine;
+        self.files.iter().filter(|(_, file)| file.holders.iter().any(writes)).map(|it| *it.0).collect()
+    }
+
+    /// What is to be sent, in this order.
+    pub fn poll_orders(&mut self) -> Vec<(WorkerId, Key, Order)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    fn advance(&mut self, inode: u64) {
+        let mut file = self.files.remove(&inode).expect("it has a request");
+        while let Some(&(client, want)) = file.requests.front() {
+            if file.awaited.is_none() {
+                let recalls = file.recalls_for(client, want);
+                file.awaited = Some(recalls.keys().copied().collect());
+                let order = |((worker, cache), recall)| (worker, Key { inode, cache }, Order::Recall(recall));
+                self.outbox.extend(recalls.into_iter().map(order));
+            }
+            if file.awaited.take_if(|awaited| awaited.is_empty()).is_none() {
+                break;
+            }
+            file.requests.pop_front();
+            let grant = self.grant(inode, &mut file, client, want);
+            self.outbox.push((client.0, Key { inode, cache: client.1 }, Order::Grant(grant)));
+        }
+        if !(file.holders.is_empty() && file.keepers.is_empty() && file.requests.is_empty()) {
+            self.files.insert(inode, file);
+        }
+    }
+
+    fn grant(&mut self, inode: u64, file: &mut File, client @ (_, cache): Client, want: Want) -> Grant {
+        if want == Want::Close {
+            return Grant::default();
+        }
+        let is_foreign = self.has_forgotten || self.writers.get(&inode).is_some_and(|&it| it != Some(cache));
+        let before = file.holders.insert(client, Holder { right: want.right(), is_stale: false });
+        let mut is_open_elsewhere = false;
+        if want.right() == Right::Write {
+            self.writers.insert(inode, (!is_foreign).then_some(cache));
+            for (_, other) in file.holders.iter_mut().filter(|(other, _)| other.1 != cache) {
+                (other.is_stale, is_open_elsewhere) = (true, true);
+            }
+        }
+        let must_keep = want == Want::Remove && is_open_elsewhere;
+        file.keepers.extend(must_keep.then_some(client));
+        Grant { is_stale: before.map_or(is_foreign, |it| it.is_stale), must_keep }
+    }
+}
+
+impl File {
+    /// Takes the rights that stand in the way of a request, and gives who must be told.
+    fn recalls_for(&mut self, client: Client, want: Want) -> BTreeMap<Client, Recall> {
+        let (recall, least, left) = match want {
+            Want::Read => (Recall::Writing, Right::Write, Right::Read),
+            Want::Write => (Recall::All, Right::Read, Right::None),
+            Want::Remove => (Recall::ForRemoval, Right::None, Right::None),
+            Want::Close => {
+                self.holders.remove(&client);
+                let is_needed = |keeper: &Client| self.holders.keys().any(|holder| holder.1 != keeper.1);
+                let spare = self.keepers.extract_if(.., |keeper| !is_needed(keeper));
+                return spare.map(|keeper| (keeper, Recall::Kept)).collect();
+            }
+        };
+        let rivals = self.holders.iter_mut().filter(|(other, it)| other.1 != client.1 && it.right >= least);
+        let take = |(&other, holder): (&Client, &mut Holder)| {
+            holder.right = left;
+            (other, recall)
+        };
+        rivals.map(take).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Workers 0 and 1 are on one machine, 2 and 3 on another, and so on.
+    fn key(worker: u32) -> Key {
+        Key { inode: 7, cache: Cache { machine: u64::from(worker / 2), device: 1 } }
+    }
+
+    fn orders(manager: &mut Manager) -> Vec<(u32, Order)> {
+        manager.poll_orders().into_iter().map(|(worker, _, order)| (worker.0, order)).collect()
+    }
+
+    fn want(manager: &mut Manager, worker: u32, want: Want) -> Vec<(u32, Order)> {
+        manager.handle_want(WorkerId(worker), key(worker), want);
+        orders(manager)
+    }
+
+    fn answer(manager: &mut Manager, worker: u32, is_open: bool) -> Vec<(u32, Order)> {
+        manager.handle_yielded(WorkerId(worker), key(worker), is_open);
+        orders(manager)
+    }
+
+    const FRESH: Order = Order::Grant(Grant { is_stale: false, must_keep: false });
+    const STALE: Order = Order::Grant(Grant { is_stale: true, must_keep: false });
+
+    #[test]
+    fn readers_anywhere_and_writers_on_one_machine_disturb_nobody() {
+        let (readers, writers) = (&mut Manager::default(), &mut Manager::default());
+        (0..6).for_each(|worker| assert_eq!(want(readers, worker, Want::Read), [(worker, FRESH)]));
+        (0..2).for_each(|worker| assert_eq!(want(writers, worker, Want::Write), [(worker, FRESH)]));
+    }
+
+    #[test]
+    fn a_reader_waits_for_every_writer_of_another_machine_and_then_drops_its_cache() {
+        let manager = &mut Manager::default();
+        (0..2).for_each(|worker| _ = want(manager, worker, Want::Write));
+        assert_eq!(want(manager, 2, Want::Read), [0, 1].map(|it| (it, Order::Recall(Recall::Writing))));
+        assert_eq!(want(manager, 4, Want::Read), []);
+        assert_eq!(answer(manager, 0, true), []);
+        manager.handle_gone(WorkerId(1));
+        assert_eq!(orders(manager)[..2], [(2, STALE), (4, STALE)]);
+    }
+
+    #[test]
+    fn a_removed_file_is_kept_until_the_last_other_machine_has_closed_it() {
+        let manager = &mut Manager::default();
+        [2, 4].into_iter().for_each(|worker| _ = want(manager, worker, Want::Read));
+        assert_eq!(want(manager, 0, Want::Remove), [2, 4].map(|it| (it, Order::Recall(Recall::ForRemoval))));
+        assert_eq!(answer(manager, 2, false), []);
+        assert_eq!(answer(manager, 4, true), [(0, Order::Grant(Grant { is_stale: false, must_keep: true }))]);
+        assert_eq!(want(manager, 4, Want::Close), [(0, Order::Recall(Recall::Kept))]);
+        assert_eq!(answer(manager, 0, false), [(4, FRESH)]);
+    }
+
+    #[test]
+    fn nothing_is_left_of_a_worker_that_ends_while_it_waits() {
+        let manager = &mut Manager::default();
+        want(manager, 0, Want::Write);
+        want(manager, 2, Want::Write);
+        manager.handle_gone(WorkerId(2));
+        answer(manager, 0, false);
+        assert!(manager.files.is_empty());
+    }
+}

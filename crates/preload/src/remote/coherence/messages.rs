@@ -1,0 +1,73 @@
+//! What the manager of the tokens and their holders say to each other.
+
+use serde::{Deserialize, Serialize};
+
+/// One kernel's cache of one file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cache {
+    pub machine: u64,
+    pub device: u64,
+}
+
+/// A token, as one worker has it. Only an inode's number is the same on all machines, so the files of different file systems may
+/// have one token. That costs time, and nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    pub inode: u64,
+    pub cache: Cache,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    #[default]
+    None,
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Want {
+    Read,
+    Write,
+    /// The right to write, in order to take a name from the file.
+    Remove,
+    /// No right any more: the worker has closed the file.
+    Close,
+}
+
+impl Want {
+    pub fn right(self) -> Right {
+        match self {
+            Self::Read => Right::Read,
+            Self::Write | Self::Remove => Right::Write,
+            Self::Close => Right::None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Whether the file may have been written through another cache.
+    pub is_stale: bool,
+    /// Whether the file that is to be removed is open on another machine.
+    pub must_keep: bool,
+}
+
+/// What a holder is to give up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Recall {
+    Writing,
+    All,
+    /// All, and it is to say when it has closed the file.
+    ForRemoval,
+    /// Only the descriptor by which it has kept a removed file.
+    Kept,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Message {
+    Want(Want),
+    Grant(Grant),
+    Recall(Recall),
+    Yielded { is_open: bool },
+}

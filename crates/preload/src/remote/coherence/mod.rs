@@ -1,0 +1,175 @@
+//! One view of each file, although each machine has a cache of its own, as with NFS.
+//!
+//! Every call is still made where its descriptor is, but it needs its file's *token*: any number of caches may have that for reading,
+//! or one for writing. A process keeps a token until it is recalled, so a file that is only read, or is used on one machine, costs
+//! one request to the [`manager`]. [`names`] have a token too.
+//!
+//! Why it is safe. A holder answers a recall only when its calls have returned and the server has their writes. Whoever is granted
+//! the token after another cache has had it for writing first drops the file's pages and attributes. So each call finds in its
+//! machine's cache nothing that is old, and no other cache has anything newer. That holds for the size at which a write is appended,
+//! and for the rest of a page that the kernel sends whole.
+//!
+//! A server forgets a file that has no name, but a client that removes one while it has it open only renames it. So whoever removes
+//! a file that is open on another machine keeps a descriptor until it has been closed there.
+//!
+//! Nobody waits for ever: a call that keeps a token waits only for the server, and recalls are answered by threads of the runtime's.
+
+mod caches;
+mod calls;
+mod holder;
+mod manager;
+mod messages;
+mod names;
+mod post;
+
+pub use messages::Want;
+
+use crate::base::context::{ACTIVE, MAIN, in_program, is_alone, is_child, me};
+use crate::base::signature::Name;
+use crate::base::system_call::SystemCall;
+use crate::base::system_calls::Deed;
+use caches::Subject;
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::wire::Peer;
+use messages::{Key, Message};
+use rustix::io::Errno;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+const HERE: Subject = Subject(Name { folder: libc::AT_FDCWD, path: c"." }, true);
+
+fn applies() -> bool {
+    ACTIVE.get() && !is_child() && runtime::welcome().job.machines > 1
+}
+
+/// The kernel is given buffers on the stack.
+fn privately<R>(work: impl FnOnce() -> R) -> R {
+    runtime::on_private_stack(move || runtime::privately(work))
+}
+
+/// Runs `work`, which asks for a token or keeps one. A checkpoint has no mail in it, and a thread that stood still for another or ran
+/// a handler could be waiting for one that needs the token.
+fn undisturbed<R>(work: impl FnOnce() -> R) -> R {
+    runtime::holding_handlers(|| runtime::interrupts::after(|| runtime::pause::forbidden(work)))
+}
+
+/// To be called as a worker begins. Its deputies may be the first to open a file.
+pub fn start() {
+    if applies() {
+        privately(|| HERE.find());
+    }
+}
+
+/// Whether the calls that the runtime's other threads make through libc must be seen too.
+pub fn is_in_use() -> bool {
+    caches::are_any_known()
+}
+
+/// Whether a call must be made by [`make`].
+pub fn concerns(call: SystemCall) -> bool {
+    applies() && calls::uses_files(call) && privately(move || calls::may_need_any(call))
+}
+
+/// Has `make` make a call, whose pointers are private, with the tokens that it needs.
+pub fn make(call: SystemCall, make: impl FnOnce(SystemCall) -> Result<usize, Errno>) -> Result<usize, Errno> {
+    if !concerns(call) {
+        return make(call);
+    } else if call.deed() == Deed::SyncAll {
+        flush_other_machines();
+        return make(call);
+    }
+    let (outcome, sequel) = undisturbed(|| {
+        let (used, sequel) = privately(move || calls::prepare(call));
+        (if used.is_some() { Ok(make(call)) } else { Err(make) }, sequel)
+    });
+    let result = outcome.unwrap_or_else(|make| make(call));
+    undisturbed(|| privately(move || sequel.follow(call, result)))
+}
+
+/// Runs `work`, in which the runtime itself uses a file. It must touch no shared memory.
+pub fn using<R>(file: BorrowedFd, want: Want, work: impl FnOnce() -> R) -> R {
+    if !applies() {
+        return work();
+    }
+    let subject = Subject::of_descriptor(file.as_raw_fd());
+    undisturbed(|| {
+        let _used = privately(move || calls::acquire(subject, want));
+        work()
+    })
+}
+
+/// `fdatasync`, for the runtime's own use of a file.
+pub fn sync(file: BorrowedFd) -> Result<(), Errno> {
+    // SAFETY: it takes no pointer.
+    make(unsafe { SystemCall::new(libc::SYS_fdatasync, [file.as_raw_fd() as usize]) }, SystemCall::make_raw)
+        .map(drop)
+}
+
+/// Drops those pages of a file that no process has mapped any more. A grant had to leave the ones that were.
+pub fn drop_unmapped_pages(file: BorrowedFd) {
+    let subject = Subject::of_descriptor(file.as_raw_fd());
+    if applies() {
+        privately(move || calls::regular(subject).inspect(|_| subject.renew()));
+    }
+}
+
+/// Has the server be given all that the job has written on other machines.
+fn flush_other_machines() {
+    if is_alone() || !in_program() {
+        return;
+    }
+    let list = |machine| post::with_manager(None, |manager| manager.written_beyond(machine));
+    let cache = privately(names::outside);
+    let written = super::try_ask(MAIN, list, cache.machine).unwrap_or_default();
+    for inode in written.into_iter().filter(|&inode| inode != names::INODE) {
+        undisturbed(|| privately(move || holder::acquire(Key { inode, cache }, Want::Read, None, || ())));
+    }
+}
+
+/// To be called before a child is started. It has no tokens, but opens its files afterwards.
+pub fn before_spawn() {
+    if applies() {
+        flush_other_machines();
+        undisturbed(|| privately(|| names::look_up(HERE)));
+    }
+}
+
+/// To be called when one has been waited for. It may have changed any name.
+pub fn after_wait() {
+    if applies() && !is_alone() && is_in_use() {
+        undisturbed(|| privately(|| names::announce(names::outside())));
+    }
+}
+
+/// Takes a message. `spawn` is to run what it is given in a new thread.
+pub fn receive(from: Peer, mail: &[u8], spawn: impl FnOnce(Box<dyn FnOnce() + Send>)) {
+    match post::decode(mail) {
+        (key, Message::Want(want)) => {
+            post::with_manager(Some(from), |it| it.handle_want(from.worker, key, want))
+        }
+        (key, Message::Yielded { is_open }) => {
+            post::with_manager(None, |it| it.handle_yielded(from.worker, key, is_open))
+        }
+        (key, Message::Grant(grant)) => holder::handle_grant(key, grant),
+        (key, Message::Recall(recall)) => spawn(Box::new(move || holder::handle_recall(key, recall))),
+    }
+}
+
+/// To be told of each worker whose process has ended.
+pub fn forget(worker: WorkerId) {
+    if worker == MAIN {
+        note_jobs_end();
+    } else if me() == MAIN {
+        post::forget(worker);
+    }
+}
+
+/// What this process flushes from now on has no token.
+pub fn note_jobs_end() {
+    holder::IS_OVER.set(true);
+}
+
+/// Whether this process must stay, for a file that it has removed and that is open on another machine.
+pub fn keeps_any() -> bool {
+    holder::keeps_any()
+}
