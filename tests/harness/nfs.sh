@@ -3,7 +3,7 @@ cc -O2 -w "$(dirname "$(realpath "$HERE/nfs.sh")")/nfs_client.c" -o client && mk
 trap 'cd /; umount -l "$WORK/shared" 2>/dev/null; rm -rf "$WORK"' EXIT
 ./client server shared || harness "cannot mount with FUSE"
 # natively ARGUMENTS runs the program on such a mount.
-natively() { native env -C shared ../prog "$@"; rm -f shared/*; }
+natively() { native env -C shared ../prog "$@"; rm -rf shared/*; }
 # machines SECONDS OPTIONS -- PROGRAM runs a job there, and sets STATUS.
 machines() {
     LIMIT=$1; shift

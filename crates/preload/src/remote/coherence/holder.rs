@@ -28,8 +28,9 @@ struct Token {
     /// Whether a thread is asking the manager, and the answer once that has come.
     is_asking: bool,
     answer: Option<Grant>,
-    /// Whether a recall is being answered. No call begins meanwhile.
+    /// Whether a recall is being answered, and whether its calls have returned. Until then only a close may begin.
     is_yielding: bool,
+    is_flushing: bool,
     /// Those by which it has been used. The runtime's own cannot be found otherwise.
     descriptors: BTreeSet<c_int>,
     /// Whether another machine keeps the file until it is closed here.
@@ -38,6 +39,12 @@ struct Token {
     kept: Option<OwnedFd>,
     /// The error of a flush that the program did not ask for. The kernel reports it only once.
     owed: Option<Errno>,
+}
+
+impl Token {
+    fn is_idle(&self) -> bool {
+        self.calls == 0 && !self.is_asking && !self.is_yielding
+    }
 }
 
 /// With the count of this process's moves. The manager forgets all when the job goes back.
@@ -66,8 +73,7 @@ fn look<R>(key: Key, work: impl FnOnce(&mut Token) -> R) -> R {
     with_tokens(|tokens| {
         let token = tokens.entry(key).or_default();
         let result = work(token);
-        let is_idle = token.calls == 0 && !token.is_asking && !token.is_yielding;
-        if is_idle
+        if token.is_idle()
             && token.right == Right::None
             && !token.is_removed
             && token.kept.is_none()
@@ -154,7 +160,7 @@ pub fn handle_grant(key: Key, grant: Grant) {
 /// For a call that closes a descriptor of the file. That flushes it, and a recall must not find it gone before that is done.
 pub fn keep_while_closing(key: Key) -> Option<Use> {
     wait(key, |token| {
-        (!token.is_yielding).then(|| {
+        (!token.is_flushing).then(|| {
             token.calls += 1;
             Use(key)
         })
@@ -164,7 +170,7 @@ pub fn keep_while_closing(key: Key) -> Option<Use> {
 /// To follow such a call.
 pub fn after_closing(key: Key) {
     if look(key, |token| token.is_removed) {
-        give_back_if_closed(key, true);
+        give_back_if_closed(key);
     }
 }
 
@@ -177,16 +183,16 @@ fn make_room(new: Key) {
         let mut others = tokens.range(new..).skip(1).chain(tokens.range(..new));
         others.next().filter(|_| tokens.len() > MAX_TOKENS).map(|(&key, _)| key)
     };
-    with_tokens(next).inspect(|&key| give_back_if_closed(key, false));
+    with_tokens(next).inspect(|&key| give_back_if_closed(key));
 }
 
-fn give_back_if_closed(key: Key, may_wait: bool) {
+fn give_back_if_closed(key: Key) {
     let begin = |token: &mut Token| {
-        let is_idle = token.calls == 0 && !token.is_asking && !token.is_yielding;
+        let is_idle = token.is_idle();
         token.is_asking |= is_idle;
-        is_idle.then_some(())
+        is_idle
     };
-    if if may_wait { wait(key, begin) } else { look(key, begin) }.is_none() {
+    if !look(key, begin) {
         return;
     }
     let is_given = open_descriptors(key).is_empty() && ask(key, Want::Close).is_some();
@@ -219,7 +225,7 @@ pub fn handle_recall(key: Key, recall: Recall) {
     let lower = |token: &mut Token| {
         let right = token.right;
         (token.calls == 0).then(|| {
-            token.right = right.min(left);
+            (token.right, token.is_flushing) = (right.min(left), true);
             (right == Right::Write && left < right, token.kept.take_if(|_| recall == Recall::Kept))
         })
     };
@@ -235,7 +241,7 @@ pub fn handle_recall(key: Key, recall: Recall) {
     change(key, |token| {
         token.owed = token.owed.or(flushed.and_then(Result::err).filter(|&error| error != Errno::BADF));
         token.is_removed |= is_open && recall == Recall::ForRemoval;
-        token.is_yielding = false;
+        (token.is_yielding, token.is_flushing) = (false, false);
     });
     send_to_manager(key, Message::Yielded { is_open });
 }

@@ -34,23 +34,36 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::Peer;
 use messages::{Key, Message};
 use rustix::io::Errno;
+use std::cell::Cell;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 const HERE: Subject = Subject(Name { folder: libc::AT_FDCWD, path: c"." }, true);
 
+thread_local! {
+    /// Whether the thread is at work here. libc's calls are trapped even then, as when a descriptor is dropped.
+    static IS_BUSY: Cell<bool> = const { Cell::new(false) };
+}
+
+fn busily<R>(work: impl FnOnce() -> R) -> R {
+    let was_busy = IS_BUSY.replace(true);
+    let result = work();
+    IS_BUSY.set(was_busy);
+    result
+}
+
 fn applies() -> bool {
-    ACTIVE.get() && !is_child() && runtime::welcome().job.machines > 1
+    ACTIVE.get() && !IS_BUSY.get() && !is_child() && runtime::welcome().job.machines > 1
 }
 
 /// The kernel is given buffers on the stack.
 fn privately<R>(work: impl FnOnce() -> R) -> R {
-    runtime::on_private_stack(move || runtime::privately(work))
+    runtime::on_private_stack(move || runtime::privately(move || busily(work)))
 }
 
 /// Runs `work`, which asks for a token or keeps one. A checkpoint has no mail in it, and a thread that stood still for another or ran
 /// a handler could be waiting for one that needs the token.
 fn undisturbed<R>(work: impl FnOnce() -> R) -> R {
-    runtime::holding_handlers(|| runtime::interrupts::after(|| runtime::pause::forbidden(work)))
+    runtime::holding_handlers(|| runtime::interrupts::after(|| runtime::pause::forbidden(|| busily(work))))
 }
 
 /// To be called as a worker begins. Its deputies may be the first to open a file.

@@ -1,0 +1,1 @@
+../../../programs/threads/random_files.c

@@ -1,0 +1,1 @@
+../../../programs/threads/stories.h
