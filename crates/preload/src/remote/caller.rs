@@ -36,6 +36,12 @@ pub fn suppose_at(worker: WorkerId, node: NodeId) {
     NODES.with(|nodes| _ = nodes.entry(worker).or_insert(node));
 }
 
+/// Any thread of the process may ask this.
+pub fn main() -> Peer {
+    let (_, node) = runtime::welcome().job.first_workers().next().expect("a job has a first worker");
+    Peer { worker: MAIN, node }
+}
+
 /// Finding `main` takes no call, so a signal handler can print while its thread waits.
 pub fn locate(worker: WorkerId) -> Option<Peer> {
     let ask = || match runtime::call(Call::Ask(Question::Locate(worker))) {
@@ -43,7 +49,7 @@ pub fn locate(worker: WorkerId) -> Option<Peer> {
         _ => None,
     };
     let node = match NODES.with(|nodes| nodes.get(&worker).copied()) {
-        _ if worker == MAIN => runtime::welcome().job.first_workers().next()?.1,
+        _ if worker == MAIN => return Some(main()),
         Some(node) => node,
         None => ask().inspect(|&node| _ = NODES.with(|nodes| nodes.insert(worker, node)))?,
     };

@@ -3,8 +3,10 @@
 use super::messages::{Cache, Key};
 use crate::base::context::{ProcessWide, me};
 use crate::base::signature::Name;
+use crate::base::system_call::SystemCall;
 use crate::remote::identity::Identity;
 use crate::remote::parked;
+use lockclock::runtime::Deadline;
 use lockclock_sys::clock;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Stat, StatxFlags};
@@ -12,7 +14,9 @@ use rustix::fs::{fadvise, fstatfs, major, makedev, open, openat, statat, statx};
 use rustix::io::{Errno, read};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
 
 /// The kinds of file system without a block device that only one kernel has, or that keep their caches in agreement themselves.
 /// Any other is taken to be like NFS.
@@ -49,6 +53,9 @@ const COHERENT: [libc::c_long; 21] = {
         PIDFS,
     ]
 };
+
+/// The pauses between attempts to drop pages double within these bounds.
+const PAUSES: Range<Duration> = Duration::from_micros(100)..Duration::from_millis(10);
 
 /// What this process has found out since it last moved.
 struct Known {
@@ -185,7 +192,32 @@ impl Subject<'_> {
             parked::take_readable(Identity::of(reached.as_fd())?)
                 .map_or_else(|| open(link, flags, Mode::empty()), Ok)
         });
-        _ = fadvise(again.as_ref().map_or(self.0.start(), AsFd::as_fd), 0, None, Advice::DontNeed);
+        drop_pages(again.as_ref().map_or(self.0.start(), AsFd::as_fd));
         again.into_iter().for_each(parked::close);
     }
+}
+
+/// The kernel passes over a page that is still being read ahead, and which may have left the server before the change. So this tries
+/// again while any is left. One that is mapped stays for good, and is left to whoever [renews](super::drop_unmapped_pages) that mapping.
+fn drop_pages(file: BorrowedFd) {
+    let mut pause = PAUSES.start;
+    while fadvise(file, 0, None, Advice::DontNeed).is_ok() && pause < PAUSES.end && has_clean_pages(file) {
+        Deadline::after(pause).sleep();
+        pause *= 2;
+    }
+}
+
+/// False too if the kernel will not say, as before Linux 6.5.
+fn has_clean_pages(file: BorrowedFd) -> bool {
+    let (all, mut counts) = ([0_u64; 2], [0_u64; 5]);
+    let arguments = [
+        file.as_raw_fd() as usize,
+        all.as_ptr().expose_provenance(),
+        counts.as_mut_ptr().expose_provenance(),
+    ];
+    // SAFETY: they are a `cachestat_range` and a `cachestat`.
+    let asked =
+        unsafe { SystemCall::new(linux_raw_sys::general::__NR_cachestat.into(), arguments) }.make_raw();
+    let [cached, dirty, in_writeback, ..] = counts;
+    asked.is_ok() && cached > dirty + in_writeback
 }

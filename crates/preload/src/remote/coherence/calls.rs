@@ -29,7 +29,7 @@ pub fn acquire(subject: Subject, want: Want) -> Option<Use> {
 }
 
 fn acquire_found(subject: Subject, key: Key, want: Want) -> Option<Use> {
-    holder::acquire(key, want, Some(subject), || subject.renew())
+    holder::acquire(key, want, Some(subject), |grant| _ = grant.is_stale.then(|| subject.renew()))
 }
 
 pub fn regular(subject: Subject) -> Option<Key> {

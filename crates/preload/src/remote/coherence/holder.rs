@@ -110,8 +110,8 @@ impl Drop for Use {
     }
 }
 
-/// Gets a right, or keeps the one that is here. `renew` is run if the file has been written through another cache meanwhile.
-pub fn acquire(key: Key, want: Want, subject: Option<Subject>, renew: impl FnOnce()) -> Option<Use> {
+/// Gets a right, or keeps the one that is here. If it has had to ask, `on_grant` runs first, and must renew a stale cache.
+pub fn acquire(key: Key, want: Want, subject: Option<Subject>, on_grant: impl FnOnce(Grant)) -> Option<Use> {
     let begin = |token: &mut Token| {
         (!token.is_asking && !token.is_yielding).then(|| {
             let suffices = token.right >= want.right() && want != Want::Remove;
@@ -128,8 +128,9 @@ pub fn acquire(key: Key, want: Want, subject: Option<Subject>, renew: impl FnOnc
         }
         None => None,
     };
-    if grant.is_none_or(|grant| grant.is_stale) {
-        renew();
+    on_grant(grant.unwrap_or(Grant { is_stale: true, is_shared: true, must_keep: false }));
+    if grant.is_some_and(|grant| grant.is_stale) {
+        send_to_manager(key, Message::Done { is_open: true });
     }
     // Without a descriptor the file goes, as if another program had removed it.
     let keep = |subject: Subject| subject.reach().map(|file| handover::lift(&file).unwrap_or(file)).ok();
@@ -243,7 +244,7 @@ pub fn handle_recall(key: Key, recall: Recall) {
         token.is_removed |= is_open && recall == Recall::ForRemoval;
         (token.is_yielding, token.is_flushing) = (false, false);
     });
-    send_to_manager(key, Message::Yielded { is_open });
+    send_to_manager(key, Message::Done { is_open });
 }
 
 pub fn keeps_any() -> bool {

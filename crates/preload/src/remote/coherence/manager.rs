@@ -19,28 +19,31 @@ pub enum Order {
 pub struct Manager {
     /// By inode, the files that some worker holds or wants.
     files: BTreeMap<u64, File>,
-    /// By inode, the cache through which the job has written a file, or `None` if there are several.
-    writers: BTreeMap<u64, Option<Cache>>,
-    /// Whether that has been lost, so that any cache may be stale.
+    /// By inode, the files that the job has written.
+    written: BTreeMap<u64, History>,
+    /// Whether that has been lost, so that a file which is not listed may have been written too.
     has_forgotten: bool,
     outbox: Vec<(WorkerId, Key, Order)>,
 }
 
 #[derive(Default)]
+struct History {
+    /// The caches that have nothing old of the file.
+    fresh: Vec<Cache>,
+    is_shared: bool,
+}
+
+#[derive(Default)]
 struct File {
-    holders: BTreeMap<Client, Holder>,
+    /// One that has no right is listed for as long as it has the file open.
+    holders: BTreeMap<Client, Right>,
     /// Those that keep the file for others, since they have removed it.
     keepers: BTreeSet<Client>,
     requests: VecDeque<(Client, Want)>,
     /// Once the first request has had its recalls: those who have yet to answer.
     awaited: Option<BTreeSet<Client>>,
-}
-
-/// One that has no right is listed for as long as it has the file open.
-struct Holder {
-    right: Right,
-    /// Whether another cache may have written since its last grant.
-    is_stale: bool,
+    /// The one that is renewing its cache. No request begins meanwhile.
+    renewer: Option<Client>,
 }
 
 impl Manager {
@@ -54,14 +57,17 @@ impl Manager {
         self.advance(key.inode);
     }
 
-    pub fn handle_yielded(&mut self, worker: WorkerId, key: Key, is_open: bool) {
+    pub fn handle_done(&mut self, worker: WorkerId, key: Key, is_open: bool) {
         let (client, Some(file)) = ((worker, key.cache), self.files.get_mut(&key.inode)) else { return };
-        if file.awaited.as_mut().is_some_and(|awaited| awaited.remove(&client)) {
-            if !is_open && file.holders.get(&client).is_some_and(|it| it.right == Right::None) {
-                file.holders.remove(&client);
-            }
-            self.advance(key.inode);
+        if file.renewer.take_if(|renewer| *renewer == client).is_some() {
+            self.written.entry(key.inode).or_default().fresh.push(key.cache);
+        } else if file.awaited.as_mut().is_some_and(|awaited| awaited.remove(&client))
+            && !is_open
+            && file.holders.get(&client) == Some(&Right::None)
+        {
+            file.holders.remove(&client);
         }
+        self.advance(key.inode);
     }
 
     /// A process that has ended has closed its files, and so sent on what it wrote. Its requests stay in their places.
@@ -74,6 +80,7 @@ impl Manager {
             let its: BTreeSet<_> = known.chain(requesters).copied().filter(is_its).collect();
             file.holders.retain(|client, _| !is_its(client));
             file.keepers.retain(|client| !is_its(client));
+            file.renewer.take_if(|client| is_its(client));
             file.awaited.iter_mut().for_each(|awaited| awaited.retain(|client| !is_its(client)));
             file.requests.iter_mut().filter(|it| is_its(&it.0)).for_each(|it| it.1 = Want::Close);
             concerned.extend((!its.is_empty()).then_some(inode));
@@ -85,7 +92,7 @@ impl Manager {
     /// The files of which a machine other than this may have writes that the server lacks.
     pub fn written_beyond(&self, machine: u64) -> Vec<u64> {
         let writes =
-            |((_, cache), it): (&Client, &Holder)| it.right == Right::Write && cache.machine != machine;
+            |((_, cache), &right): (&Client, &Right)| right == Right::Write && cache.machine != machine;
         self.files.iter().filter(|(_, file)| file.holders.iter().any(writes)).map(|it| *it.0).collect()
     }
 
@@ -96,7 +103,7 @@ impl Manager {
 
     fn advance(&mut self, inode: u64) {
         let mut file = self.files.remove(&inode).expect("it has a request");
-        while let Some(&(client, want)) = file.requests.front() {
+        while let (Some(&(client, want)), None) = (file.requests.front(), file.renewer) {
             if file.awaited.is_none() {
                 let recalls = file.recalls_for(client, want);
                 file.awaited = Some(recalls.keys().copied().collect());
@@ -119,18 +126,19 @@ impl Manager {
         if want == Want::Close {
             return Grant::default();
         }
-        let is_foreign = self.has_forgotten || self.writers.get(&inode).is_some_and(|&it| it != Some(cache));
-        let before = file.holders.insert(client, Holder { right: want.right(), is_stale: false });
-        let mut is_open_elsewhere = false;
+        let is_stale = self.written.get(&inode).map_or(self.has_forgotten, |it| !it.fresh.contains(&cache));
+        file.renewer = is_stale.then_some(client);
+        file.holders.insert(client, want.right());
         if want.right() == Right::Write {
-            self.writers.insert(inode, (!is_foreign).then_some(cache));
-            for (_, other) in file.holders.iter_mut().filter(|(other, _)| other.1 != cache) {
-                (other.is_stale, is_open_elsewhere) = (true, true);
-            }
+            self.written.entry(inode).or_default().fresh = Vec::from_iter((!is_stale).then_some(cache));
         }
-        let must_keep = want == Want::Remove && is_open_elsewhere;
+        if is_stale {
+            self.written.entry(inode).or_default().is_shared = true;
+        }
+        let is_shared = self.written.get(&inode).is_some_and(|it| it.is_shared);
+        let must_keep = want == Want::Remove && file.holders.keys().any(|other| other.1 != cache);
         file.keepers.extend(must_keep.then_some(client));
-        Grant { is_stale: before.map_or(is_foreign, |it| it.is_stale), must_keep }
+        Grant { is_stale, is_shared, must_keep }
     }
 }
 
@@ -148,9 +156,9 @@ impl File {
                 return spare.map(|keeper| (keeper, Recall::Kept)).collect();
             }
         };
-        let rivals = self.holders.iter_mut().filter(|(other, it)| other.1 != client.1 && it.right >= least);
-        let take = |(&other, holder): (&Client, &mut Holder)| {
-            holder.right = left;
+        let rivals = self.holders.iter_mut().filter(|(other, it)| other.1 != client.1 && **it >= least);
+        let take = |(&other, right): (&Client, &mut Right)| {
+            *right = left;
             (other, recall)
         };
         rivals.map(take).collect()
@@ -176,12 +184,12 @@ mod tests {
     }
 
     fn answer(manager: &mut Manager, worker: u32, is_open: bool) -> Vec<(u32, Order)> {
-        manager.handle_yielded(WorkerId(worker), key(worker), is_open);
+        manager.handle_done(WorkerId(worker), key(worker), is_open);
         orders(manager)
     }
 
-    const FRESH: Order = Order::Grant(Grant { is_stale: false, must_keep: false });
-    const STALE: Order = Order::Grant(Grant { is_stale: true, must_keep: false });
+    const FRESH: Order = Order::Grant(Grant { is_stale: false, is_shared: false, must_keep: false });
+    const STALE: Order = Order::Grant(Grant { is_stale: true, is_shared: true, must_keep: false });
 
     #[test]
     fn readers_anywhere_and_writers_on_one_machine_disturb_nobody() {
@@ -198,7 +206,13 @@ mod tests {
         assert_eq!(want(manager, 4, Want::Read), []);
         assert_eq!(answer(manager, 0, true), []);
         manager.handle_gone(WorkerId(1));
-        assert_eq!(orders(manager)[..2], [(2, STALE), (4, STALE)]);
+        assert_eq!(orders(manager), [(2, STALE)]);
+        assert_eq!(answer(manager, 2, true), [(4, STALE)]);
+        answer(manager, 4, true);
+        assert_eq!(
+            want(manager, 3, Want::Read),
+            [(3, Order::Grant(Grant { is_shared: true, ..Grant::default() }))]
+        );
     }
 
     #[test]
@@ -207,7 +221,10 @@ mod tests {
         [2, 4].into_iter().for_each(|worker| _ = want(manager, worker, Want::Read));
         assert_eq!(want(manager, 0, Want::Remove), [2, 4].map(|it| (it, Order::Recall(Recall::ForRemoval))));
         assert_eq!(answer(manager, 2, false), []);
-        assert_eq!(answer(manager, 4, true), [(0, Order::Grant(Grant { is_stale: false, must_keep: true }))]);
+        assert_eq!(
+            answer(manager, 4, true),
+            [(0, Order::Grant(Grant { must_keep: true, ..Grant::default() }))]
+        );
         assert_eq!(want(manager, 4, Want::Close), [(0, Order::Recall(Recall::Kept))]);
         assert_eq!(answer(manager, 0, false), [(4, FRESH)]);
     }

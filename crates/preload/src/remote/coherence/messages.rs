@@ -47,8 +47,11 @@ impl Want {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
-    /// Whether the file may have been written through another cache.
+    /// Whether the file may have been written through another cache since this one was last renewed. The next request waits until
+    /// the worker [says](Message::Done) that it has seen to that.
     pub is_stale: bool,
+    /// Whether any grant of this token has been stale.
+    pub is_shared: bool,
     /// Whether the file that is to be removed is open on another machine.
     pub must_keep: bool,
 }
@@ -69,5 +72,8 @@ pub enum Message {
     Want(Want),
     Grant(Grant),
     Recall(Recall),
-    Yielded { is_open: bool },
+    /// The answer to a recall, or to a grant that has found the cache stale.
+    Done {
+        is_open: bool,
+    },
 }

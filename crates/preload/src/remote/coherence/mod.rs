@@ -135,7 +135,7 @@ fn flush_other_machines() {
     let cache = privately(names::outside);
     let written = super::try_ask(MAIN, list, cache.machine).unwrap_or_default();
     for inode in written.into_iter().filter(|&inode| inode != names::INODE) {
-        undisturbed(|| privately(move || holder::acquire(Key { inode, cache }, Want::Read, None, || ())));
+        undisturbed(|| privately(move || holder::acquire(Key { inode, cache }, Want::Read, None, drop)));
     }
 }
 
@@ -160,8 +160,8 @@ pub fn receive(from: Peer, mail: &[u8], spawn: impl FnOnce(Box<dyn FnOnce() + Se
         (key, Message::Want(want)) => {
             post::with_manager(Some(from), |it| it.handle_want(from.worker, key, want))
         }
-        (key, Message::Yielded { is_open }) => {
-            post::with_manager(None, |it| it.handle_yielded(from.worker, key, is_open))
+        (key, Message::Done { is_open }) => {
+            post::with_manager(None, |it| it.handle_done(from.worker, key, is_open))
         }
         (key, Message::Grant(grant)) => holder::handle_grant(key, grant),
         (key, Message::Recall(recall)) => spawn(Box::new(move || holder::handle_recall(key, recall))),

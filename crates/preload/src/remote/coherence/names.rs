@@ -1,7 +1,7 @@
 //! Each machine remembers which names a folder has and lacks, and the attributes of what they lead to.
 //!
 //! One token stands for all of that. Whoever has changed a name takes it for writing before the call returns, and a lookup needs it
-//! for reading. A process that finds it stale renews each folder the first time that a path leads through it.
+//! for reading. A process that has had to ask for it again renews each folder the first time that a path leads through it.
 
 use super::caches::{Subject, machine};
 use super::holder;
@@ -20,7 +20,7 @@ const MAX_LINKS: usize = 40;
 /// With more, all are forgotten.
 const MAX_RENEWED: usize = 1 << 16;
 
-/// How often the token has been found stale, and what that count was when each file was last renewed.
+/// How often this process has got the token back while other machines were changing names, and what that count was when each file was last renewed.
 static RENEWED: ProcessWide<(u64, BTreeMap<Key, u64>)> = ProcessWide::new((0, BTreeMap::new()));
 
 /// A cache that conflicts with every real one. It stands for a child's, or any other program's.
@@ -29,7 +29,9 @@ pub fn outside() -> Cache {
 }
 
 fn acquire(cache: Cache, want: Want) {
-    holder::acquire(Key { inode: INODE, cache }, want, None, || RENEWED.with(|(count, _)| *count += 1));
+    holder::acquire(Key { inode: INODE, cache }, want, None, |grant| {
+        RENEWED.with(|(count, _)| *count += u64::from(grant.is_shared))
+    });
 }
 
 /// To follow a change of names or attributes.

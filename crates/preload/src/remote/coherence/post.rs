@@ -3,7 +3,7 @@
 use super::manager::{Manager, Order};
 use super::messages::{Key, Message};
 use crate::base::context::{MAIN, ProcessWide, me};
-use crate::remote::locate;
+use crate::remote::caller::main;
 use crate::remote::pieces::Kind;
 use lockclock::runtime::mail;
 use lockclock_protocol::WorkerId;
@@ -31,7 +31,7 @@ pub fn decode(mail: &[u8]) -> (Key, Message) {
 }
 
 pub fn send_to_manager(key: Key, message: Message) {
-    send(locate(MAIN).expect("a threads program has a main"), key, message);
+    send(main(), key, message);
 }
 
 /// Runs `work` on the manager, and sends what follows. The lock keeps a recall from overtaking the grant that it takes back.
