@@ -355,3 +355,4 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [The main job by default](1381-the-main-job-by-default.md)
 - [One table of system calls](1382-one-table-of-system-calls.md)
 - [Tokens for files](1730-tokens-for-files.md)
+- [One deed for each call](1731-one-deed-for-each-call.md)

@@ -107,6 +107,18 @@ impl SystemCall {
         pieces.filter(|&(start, length)| start != 0 && length > 0).map(place)
     }
 
+    /// The headers of its messages, or of the first `most` of a list.
+    pub fn messages(self, most: usize) -> impl Iterator<Item = &'static msghdr> {
+        let (list, count) = match (self.signature()[1], self.arguments[1]) {
+            (Messages { count, .. }, list @ 1..) => {
+                (list, count.map_or(1, |it| it.min(most).min(UIO_MAXIOV as usize)))
+            }
+            _ => (0, 0),
+        };
+        // SAFETY: the call's pointers are null or good, and each `mmsghdr` begins with a `msghdr`.
+        (0..count).map(move |index| unsafe { &*((list + index * size_of::<mmsghdr>()) as *const msghdr) })
+    }
+
     /// The first words that an argument points to.
     pub fn words<const N: usize>(self, index: usize) -> Option<[u64; N]> {
         let (words, _) = self.places(index).next()?.as_chunks();

@@ -52,18 +52,6 @@ impl SystemCall {
         self
     }
 
-    /// Whether it waits for descriptors or for a signal. The kernel makes no such call again after a handler.
-    pub fn awaits_event(self) -> bool {
-        matches!(self.number, SYS_poll | SYS_ppoll | SYS_select | SYS_pselect6)
-            || matches!(self.number, SYS_epoll_wait | SYS_epoll_pwait | SYS_epoll_pwait2)
-            || matches!(self.number, SYS_pause | SYS_rt_sigsuspend | SYS_rt_sigtimedwait)
-    }
-
-    /// Whether it does that, or waits for a time or a futex.
-    pub fn sleeps(self) -> bool {
-        self.awaits_event() || matches!(self.number, SYS_nanosleep | SYS_clock_nanosleep | SYS_futex)
-    }
-
     /// What a new process or thread is to share, if it makes one.
     pub fn clone_flags(self) -> Option<c_int> {
         match self.number {

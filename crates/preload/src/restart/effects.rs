@@ -9,7 +9,7 @@ use super::{identity, inherited, locks, producers};
 use crate::base::context::{Flag, is_deputy};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::base::system_calls::{self, Effect};
+use crate::base::system_calls::{self, Deed, Effect};
 use libc::*;
 use lockclock::runtime;
 use lockclock_sys::warden::{Change, Name};
@@ -61,12 +61,13 @@ thread_local! {
 
 /// Whether the call may change anything that outlives the process, or that a checkpoint cannot keep.
 pub fn may_matter(call: SystemCall) -> bool {
-    let [_, request, _, _, address, _] = call.arguments;
+    let request = call.arguments[1];
     match system_calls::row(call.number).effect {
         Effect::Repeatable if FOLLOWERS.contains(&call.number) => !runtime::inside() || is_deputy(),
         Effect::Repeatable if locks::may_try(call) => !runtime::inside() || is_deputy(),
         Effect::Repeatable => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
-        Effect::Judged if call.number == SYS_sendto => address != 0,
+        Effect::Judged if call.deed() == Deed::Send => call.destinations().next().is_some(),
+        Effect::Judged if call.signals_own_thread() => false,
         Effect::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
         _ => true,
     }
@@ -113,10 +114,14 @@ fn judge(call: SystemCall) -> Option<Change> {
         SYS_socket if [AF_UNIX, AF_NETLINK].contains(&(first as c_int)) => None,
         SYS_socket => talking("used the network"),
         SYS_bind => bind(first as RawFd, local_name(call.places(1).next()?)?),
-        SYS_connect | SYS_sendto => {
-            let name = local_name(call.places(if call.number == SYS_connect { 1 } else { 4 }).next()?)?;
-            let is_libcs = LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes()));
-            if is_libcs { None } else { talking("talked to a local service") }
+        _ if call.deed() == Deed::Send => {
+            let is_libcs =
+                |name: &[u8]| LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes()));
+            if call.destinations().filter_map(local_name).all(is_libcs) {
+                None
+            } else {
+                talking("talked to a local service")
+            }
         }
         SYS_ioctl => {
             let kind = FileType::from_raw_mode(fstat(borrow(first as RawFd)).ok()?.st_mode);
@@ -130,6 +135,7 @@ fn judge(call: SystemCall) -> Option<Change> {
                 None
             }
         }
+        SYS_tgkill | SYS_rt_tgsigqueueinfo if call.arguments[2] as c_int == 0 => None,
         _ if second as c_int == 0 || is_own(first as pid_t) => None,
         _ => irreversible("signalled another program"),
     }

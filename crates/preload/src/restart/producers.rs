@@ -32,9 +32,7 @@ pub(super) fn note_socket() {
 
 /// Whether the call may read one.
 pub(super) fn concerns(call: SystemCall) -> bool {
-    [libc::SYS_read, libc::SYS_readv, libc::SYS_recvfrom, libc::SYS_recvmsg].contains(&call.number)
-        && termination::adjourns()
-        && (HAS_OPENED.get() || inherited::has_extras())
+    call.taken_from().is_some() && termination::adjourns() && (HAS_OPENED.get() || inherited::has_extras())
 }
 
 /// What the warden must hear, if a call has found the end of one.
@@ -42,7 +40,7 @@ pub(super) fn suspicion(call: SystemCall, result: Result<usize, Errno>) -> Optio
     if !matches!(result, Ok(0) | Err(Errno::CONNRESET)) || !concerns(call) {
         return None;
     }
-    let file = call.arguments[0] as RawFd;
+    let file = call.taken_from()?;
     runtime::privately(|| {
         let (status, is_given) = (fstat(borrow(file)).ok()?, inherited::kind_of_extra(file).is_some());
         match FileType::from_raw_mode(status.st_mode) {

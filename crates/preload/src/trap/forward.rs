@@ -10,6 +10,7 @@ use crate::base::signals;
 use crate::base::signature::Argument;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_calls::Deed;
 use crate::remote::{descriptors, vacancies};
 use crate::services::{output, streams};
 use crate::synchronisation;
@@ -94,7 +95,7 @@ fn opener_for(call: SystemCall) -> Option<WorkerId> {
     }
     let (_, path) =
         call.described().find(|&(kind, path)| matches!(kind, Argument::Pointer(Use::Text)) && path != 0)?;
-    let opens = matches!(call.number, libc::SYS_open | libc::SYS_openat | libc::SYS_creat);
+    let opens = call.deed() == Deed::Open;
     // SAFETY: the program owes the kernel a C string.
     let path = unsafe { CStr::from_ptr(path as _) };
     descriptors::owner_by_name(path).or_else(|| (opens && vacancies::first().is_some()).then_some(MAIN))

@@ -1,20 +1,12 @@
 //! The descriptors that go with messages on a socket.
 
-use crate::base::signature::Argument;
 use crate::base::system_call::SystemCall;
-use libc::{c_int, cmsghdr, mmsghdr, msghdr};
+use libc::{c_int, cmsghdr};
 
 /// Where the descriptors lie that go with a call's messages, or with the first `most` of a list. They need not be aligned.
 pub fn descriptors_in(call: SystemCall, most: usize) -> Vec<*mut c_int> {
-    let (Argument::Messages { count, .. }, list @ 1..) = (call.signature()[1], call.arguments[1]) else {
-        return Vec::new();
-    };
-    let count = count.map_or(1, |count| count.min(most).min(libc::UIO_MAXIOV as usize));
-    // SAFETY: the call's pointers are null or good, and each `mmsghdr` begins with a `msghdr`.
-    let messages =
-        (0..count).map(|index| unsafe { &*((list + index * size_of::<mmsghdr>()) as *const msghdr) });
     let mut places = Vec::new();
-    for message in messages.filter(|message| !message.msg_control.is_null()) {
+    for message in call.messages(most).filter(|message| !message.msg_control.is_null()) {
         let (mut next, end) =
             (message.msg_control.addr(), message.msg_control.addr() + message.msg_controllen);
         while next + size_of::<cmsghdr>() <= end {

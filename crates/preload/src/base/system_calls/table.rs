@@ -35,7 +35,7 @@ pub const ROWS: &[Row] = rows! {
     Supported(&[Descriptors]), Repeatable => __NR_readv __NR_pread64 __NR_preadv __NR_preadv2 __NR_dup __NR_flock __NR_tee
         __NR_vmsplice __NR_stat __NR_fstat __NR_lstat __NR_newfstatat __NR_statx __NR_statfs __NR_fstatfs __NR_access
         __NR_faccessat __NR_faccessat2 __NR_readlink __NR_readlinkat __NR_getdents64 __NR_getxattr __NR_lgetxattr
-        __NR_fgetxattr __NR_listxattr __NR_llistxattr __NR_flistxattr __NR_fsync __NR_fdatasync __NR_syncfs
+        __NR_fgetxattr __NR_listxattr __NR_llistxattr __NR_flistxattr __NR_fsync __NR_fdatasync __NR_sync __NR_syncfs
         __NR_sync_file_range __NR_fadvise64 __NR_readahead __NR_inotify_add_watch __NR_inotify_rm_watch __NR_memfd_create
         __NR_getdents;
     Supported(&[Descriptors]), Undone => __NR_pwrite64 __NR_pwritev __NR_pwritev2 __NR_copy_file_range __NR_splice
@@ -48,7 +48,7 @@ pub const ROWS: &[Row] = rows! {
         __NR_lsetxattr __NR_removexattr __NR_fremovexattr __NR_lremovexattr;
     Supported(&[Completions]), Repeatable => __NR_io_getevents;
     Supported(&[Masks, Completions]), Repeatable => __NR_io_pgetevents;
-    Harmless, Repeatable => __NR_pipe __NR_pipe2 __NR_getcwd __NR_sync __NR_cachestat __NR_name_to_handle_at
+    Harmless, Repeatable => __NR_pipe __NR_pipe2 __NR_getcwd __NR_cachestat __NR_name_to_handle_at
         __NR_inotify_init __NR_inotify_init1 __NR_eventfd __NR_eventfd2 __NR_io_setup __NR_io_destroy __NR_io_cancel
         __NR_ustat __NR_sysfs __NR_statmount __NR_listmount;
     Harmless, Irreversible("used io_submit") => __NR_io_submit;
@@ -91,8 +91,8 @@ pub const ROWS: &[Row] = rows! {
     Supported(&[PendingSignals]), Repeatable => __NR_rt_sigpending;
     Supported(&[SignalDescriptors, Descriptors]), Repeatable => __NR_signalfd __NR_signalfd4;
     Supported(&[SignalsToProgram, OwnProcess, SignalsToChildren]), Judged => __NR_kill __NR_rt_sigqueueinfo;
-    Supported(&[FirstThread, OwnProcess]), Repeatable => __NR_tgkill __NR_rt_tgsigqueueinfo __NR_sched_getaffinity
-        __NR_sched_setaffinity;
+    Supported(&[FirstThread, OwnProcess]), Judged => __NR_tgkill __NR_rt_tgsigqueueinfo;
+    Supported(&[FirstThread, OwnProcess]), Repeatable => __NR_sched_getaffinity __NR_sched_setaffinity;
     Supported(&[Descriptors]), Irreversible("signalled another program") => __NR_pidfd_send_signal;
     Harmless, Repeatable => __NR_sigaltstack;
 
@@ -120,9 +120,9 @@ pub const ROWS: &[Row] = rows! {
     Refused(EXEC), Repeatable => __NR_execve __NR_execveat;
 
     // Other programs.
-    Supported(&[Descriptors]), Repeatable => __NR_listen __NR_shutdown __NR_sendmsg __NR_sendmmsg __NR_recvfrom __NR_recvmsg
+    Supported(&[Descriptors]), Repeatable => __NR_listen __NR_shutdown __NR_recvfrom __NR_recvmsg
         __NR_recvmmsg __NR_getsockname __NR_getpeername __NR_getsockopt __NR_setsockopt;
-    Supported(&[Descriptors]), Judged => __NR_bind __NR_connect __NR_sendto;
+    Supported(&[Descriptors]), Judged => __NR_bind __NR_connect __NR_sendto __NR_sendmsg __NR_sendmmsg;
     Supported(&[Descriptors]), Irreversible("served another program") => __NR_accept __NR_accept4;
     Harmless, Judged => __NR_socket;
     Harmless, Repeatable => __NR_socketpair;

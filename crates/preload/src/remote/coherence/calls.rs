@@ -39,7 +39,7 @@ pub fn regular(subject: Subject) -> Option<Key> {
 /// What a call is about: its last name, or else its first descriptor.
 fn subject(call: SystemCall) -> Option<Subject<'static>> {
     let descriptor = || match call.deed() {
-        Deed::Close(index) => Some(call.arguments[index] as c_int).filter(|&number| number >= 0),
+        Deed::Close(_) => call.ended().filter(|&number| number >= 0),
         _ => call.descriptors().next(),
     };
     let follows = !matches!(call.deed(), Deed::Remove | Deed::Rename | Deed::Create);

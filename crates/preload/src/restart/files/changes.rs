@@ -3,6 +3,7 @@
 use crate::base::context::is_deputy;
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{SystemCall, borrow};
+use crate::base::system_calls::Deed;
 use crate::restart::{effects, inherited};
 use libc::*;
 use lockclock_sys::warden::{self, Change, Name};
@@ -13,27 +14,15 @@ use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-/// These matter only on standard input, and on what else the program has inherited.
-pub(super) const TRANSFERS: [i64; 7] =
-    [SYS_read, SYS_readv, SYS_lseek, SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg];
-
-/// The descriptor from which a call takes bytes, if that could be a pipe or socket.
-pub(super) fn source_of(call: SystemCall) -> Option<RawFd> {
-    [SYS_read, SYS_readv, SYS_recvfrom, SYS_recvmsg, SYS_splice]
-        .contains(&call.number)
-        .then_some(call.arguments[0] as RawFd)
+/// The descriptors whose offsets or streams a call moves on.
+pub(super) fn moved_by(call: SystemCall) -> impl Iterator<Item = RawFd> {
+    let sought = (call.deed() == Deed::Seek).then_some(call.arguments[0] as RawFd);
+    [call.outlet(), call.inlet(), sought].into_iter().flatten()
 }
 
 /// What a call does to a file, pipe or socket that the job's command was given besides its three streams.
 pub(super) fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
-    let indices: &[usize] = match call.number {
-        SYS_sendfile => &[0, 1],
-        SYS_copy_file_range | SYS_splice => &[0, 2],
-        SYS_write | SYS_writev => &[0],
-        number if TRANSFERS.contains(&number) => &[0],
-        _ => &[],
-    };
-    indices.iter().map(move |&index| call.arguments[index] as RawFd).filter_map(|file| {
+    moved_by(call).filter_map(|file| {
         Some(match inherited::kind_of_extra(file)? {
             FileType::RegularFile => Change::InheritedOffset(file),
             _ => Change::Irreversible("used a pipe or socket that it inherited".into()),
@@ -92,14 +81,13 @@ pub(super) fn is_refused_rename(call: SystemCall) -> bool {
 
 /// The file that a call opens in order to read it, or else the name whose links it uses, unless that is the system's.
 pub(super) fn reading(call: SystemCall) -> Option<Change> {
-    let [a, b, c, ..] = call.arguments;
+    let a = call.arguments[0];
     let link = |directory, path| {
         name_in(call, directory, path, true).filter(|it| !warden::is_systems(it.path.as_ref()) && is_link(it))
     };
     let (directory, path, flags) = match call.number {
-        SYS_open => (AT_FDCWD as usize, 0, b as c_int),
-        SYS_openat => (a, 1, c as c_int),
-        SYS_openat2 => (a, 1, call.words::<1>(2)?[0] as c_int),
+        SYS_open | SYS_creat => (AT_FDCWD as usize, 0, call.open_flags()?),
+        _ if call.deed() == Deed::Open => (a, 1, call.open_flags()?),
         SYS_chdir => (AT_FDCWD as usize, 0, O_DIRECTORY),
         SYS_readlink => return link(AT_FDCWD as usize, 0).map(Change::Follow),
         SYS_readlinkat => return link(a, 1).map(Change::Follow),
@@ -141,8 +129,8 @@ pub(super) fn change_of(call: SystemCall) -> Option<Change> {
     }
     let [a, b, c, d, e, _] = call.arguments;
     let name = |directory, path, follows| name_in(call, directory, path, follows);
-    let open = |name: Option<Name>, flags: usize| {
-        let (name, flags) = (name?, flags as c_int);
+    let open = |name: Option<Name>, flags: c_int| {
+        let name = name?;
         effects::opening(&name, flags).or(match flags {
             // This never touches what is there, whatever else it asks for.
             _ if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => {
@@ -158,10 +146,8 @@ pub(super) fn change_of(call: SystemCall) -> Option<Change> {
     let (here, own_link) = (AT_FDCWD as usize, || format!("/proc/self/fd/{}", a as RawFd).into());
     match call.number {
         SYS_fchmod => Some(Change::Mode(Name { directory: AT_FDCWD, path: own_link(), follows: true })),
-        SYS_open => open(name(here, 0, true), b),
-        SYS_openat => open(name(a, 1, true), c),
-        SYS_openat2 => open(name(a, 1, true), call.words::<1>(2)?[0] as usize),
-        SYS_creat => open(name(here, 0, true), (O_WRONLY | O_CREAT | O_TRUNC) as usize),
+        SYS_open | SYS_creat => open(name(here, 0, true), call.open_flags()?),
+        _ if call.deed() == Deed::Open => open(name(a, 1, true), call.open_flags()?),
         SYS_truncate => name(here, 0, true).filter(exists).map(Change::Removal),
         SYS_unlink | SYS_rmdir => name(here, 0, false).map(Change::Removal),
         SYS_unlinkat => name(a, 1, false).map(Change::Removal),

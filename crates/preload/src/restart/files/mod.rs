@@ -21,9 +21,8 @@ use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
-use changes::{
-    TRANSFERS, bytes, change_of, is_refused_rename, reading, source_of, takes_nothing, use_of_extras,
-};
+use crate::base::system_calls::Deed;
+use changes::{bytes, change_of, is_refused_rename, moved_by, reading, takes_nothing, use_of_extras};
 use libc::*;
 use line::{Verdict, announce, ask_for_lease, drawn_before, note_drawn, notify, tell_warden};
 use lockclock::runtime::{self, pause};
@@ -65,7 +64,7 @@ fn is_walk(call: SystemCall) -> bool {
 
 /// Whether it must be made by [`make`].
 fn needs_care(call: SystemCall) -> bool {
-    let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
+    let may_be_extra = || inherited::has_extras() && moved_by(call).next().is_some();
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
         && (effects::may_matter(call)
@@ -79,7 +78,7 @@ fn needs_care(call: SystemCall) -> bool {
 }
 
 fn is_input(call: SystemCall) -> bool {
-    [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0
+    matches!(call.deed(), Deed::Read { .. }) && call.inlet() == Some(STDIN_FILENO)
 }
 
 /// Reads standard input. The warden must know of that, in case it has no more to give.
@@ -118,7 +117,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             return Err(Errno::EXIST);
         } else if runtime::privately(|| takes_nothing(call)) {
             return Err(Errno::NOENT);
-        } else if source_of(call)
+        } else if call
+            .taken_from()
             .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
         {
             return Ok(0);
@@ -151,7 +151,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             // The warden answers this once it has logged the outcome.
             runtime::privately(|| (ask_for_lease(&FromWorker::Renew), claims::unmark(call, result)));
         }
-        if let (Some(file), Ok(count)) = (source_of(call), result) {
+        if let (Some(file), Ok(count)) = (call.taken_from(), result) {
             runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
         }
         result

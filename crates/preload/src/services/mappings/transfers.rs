@@ -10,6 +10,7 @@ use crate::base::context::{Flag, Solo, is_alone};
 use crate::base::spans::{Span, TO_END};
 use crate::base::stop;
 use crate::base::system_call::{SystemCall, borrow};
+use crate::base::system_calls::Deed;
 use crate::remote::descriptors;
 use crate::remote::descriptors::regular;
 use crate::remote::identity::Identity;
@@ -237,12 +238,12 @@ impl Transfer {
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
 pub fn before(call: SystemCall) -> Transfer {
     // By a rename or a removal, the name may come to mean another file.
-    if restart::effects::may_matter(call)
-        || call.source().is_some()
-        || call.number == libc::SYS_fsync
-        || call.number == libc::SYS_fdatasync
-    {
+    let syncs_all = call.deed() == Deed::SyncAll;
+    if restart::effects::may_matter(call) || call.source().is_some() || syncs_all {
         copies::adopt();
+    }
+    if syncs_all && !runtime::in_handler() {
+        write_back_all(Occasion::Syncing);
     }
     if let Some((folder, path, length)) = call.named_truncation() {
         return Transfer { reading: None, target: Target::named(folder, path, length), new_name: None };
@@ -252,8 +253,7 @@ pub fn before(call: SystemCall) -> Transfer {
         // A later write-back would give it another date.
         mapped.write_back(0..u64::MAX);
     }
-    let syncs = [libc::SYS_fsync, libc::SYS_fdatasync].contains(&call.number);
-    if syncs && MappedFile::of(call.arguments[0] as c_int).is_some() {
+    if call.deed() == Deed::Sync && MappedFile::of(call.arguments[0] as c_int).is_some() {
         gather_saved_stores();
     }
     let reading = call.source().and_then(prepare).and_then(|prepared| prepared.under_way);

@@ -24,6 +24,7 @@ use crate::base::stream_fields::{
     __fpending, ARE_REDIRECTED, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
 };
 use crate::base::system_call::{Emulated, SystemCall, borrow};
+use crate::base::system_calls::Deed;
 use crate::base::{image, iostreams, signals, stop, stream_fields};
 use crate::remote::descriptors::regular;
 use crate::remote::identity::status;
@@ -411,24 +412,20 @@ pub fn before_use(descriptor: c_int) {
 
 /// The same before any call of a printer's that is not [its own](write_output), and that may put bytes where those lines belong.
 pub fn before_other_write(call: SystemCall) {
-    use libc::*;
-    let descriptor = match call.number {
-        SYS_splice | SYS_copy_file_range => call.arguments[2],
-        SYS_tee => call.arguments[1],
-        SYS_write | SYS_writev if index_of(call.arguments[0] as c_int).is_some() => return,
-        SYS_write | SYS_writev | SYS_pwritev2 | SYS_sendfile | SYS_vmsplice | SYS_sendto | SYS_sendmsg
-        | SYS_sendmmsg | SYS_shutdown | SYS_fsync | SYS_fdatasync | SYS_lseek | SYS_ftruncate => {
-            call.arguments[0]
-        }
-        _ => return,
+    let first = call.arguments[0] as c_int;
+    let descriptor = match call.deed() {
+        Deed::Write { is_positioned: false } if index_of(first).is_some() => return,
+        Deed::Write { .. } | Deed::Send | Deed::Shutdown | Deed::Sync | Deed::Seek => Some(first),
+        _ => call.target().map(|span| span.descriptor),
     };
+    let Some(descriptor) = descriptor else { return };
     if !is_printer()
         || STREAMS.get().is_none()
         || LINES.with(|lines| lines.iter().all(|line| line.len() == 0))
     {
         return;
     }
-    if is_duplicate(descriptor as c_int) {
+    if is_duplicate(descriptor) {
         flush_own();
     }
 }
