@@ -1,7 +1,7 @@
 //! A file that another thread has open. To map it, a thread must open it again for itself.
 
 use super::identity::Identity;
-use super::{descriptors, parked};
+use super::{coherence, descriptors, parked};
 use crate::base::context::me;
 use crate::base::system_call::borrow;
 use crate::base::{rights, stop};
@@ -137,6 +137,7 @@ impl Trail {
         if let parked @ Some(_) = parked::take(identity, flags) {
             return parked;
         }
+        coherence::look_up(&self.path);
         [self.link.clone(), self.path.clone()].into_iter().find_map(|name| {
             let open = move || {
                 stat(&name).ok().filter(|found| found.st_ino == identity.inode)?;

@@ -141,6 +141,20 @@ static void views(int me) {
     close(file);
 }
 
+/* The name was absent where it is mapped, and the mapping is all that keeps the file when that is removed. */
+static void mapped_elsewhere(int me) {
+    static int file, *mapping;
+    EXPECT(size_of("mapped") == -1);
+    meet();
+    if (me == 0) NEED(!ftruncate(file = open("mapped", O_RDWR | O_CREAT, 0644), 4096));
+    meet();
+    if (me == 1) NEED((mapping = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)) != MAP_FAILED && !close(file));
+    meet();
+    if (me == 2) NEED(!unlink("mapped"));
+    meet();
+    if (me == 1) *mapping = 7, EXPECT(!msync(mapping, 4096, MS_SYNC) && !munmap(mapping, 4096));
+}
+
 static void children(int me) {
     int file = open("input", O_RDWR | O_CREAT, 0644);
     EXPECT(size_of("output") == -1);
@@ -156,7 +170,8 @@ static void children(int me) {
 #define STORY(name) {#name, name}
 static const struct { char *name; void (*play)(int); } stories[] = {
     STORY(unsynced), STORY(sizes), STORY(appends_without_a_lock), STORY(appends_to_anothers_stream), STORY(records_in_one_page),
-    STORY(absent_names), STORY(replaced_by_rename), STORY(removed_while_open), STORY(modes), STORY(views), STORY(children),
+    STORY(absent_names), STORY(replaced_by_rename), STORY(removed_while_open), STORY(modes), STORY(views), STORY(mapped_elsewhere),
+    STORY(children),
 };
 
 int main(int argc, char **argv) {

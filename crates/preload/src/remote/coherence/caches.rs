@@ -8,6 +8,7 @@ use crate::remote::identity::Identity;
 use crate::remote::parked;
 use lockclock::runtime::Deadline;
 use lockclock_sys::clock;
+use lockclock_sys::descendants::numbered;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Stat, StatxFlags};
 use rustix::fs::{fadvise, fstatfs, major, makedev, open, openat, statat, statx};
@@ -97,6 +98,12 @@ pub fn machine() -> u64 {
     with_known(|known| *known.machine.get_or_insert_with(|| boot().unwrap_or(me().0.into())))
 }
 
+/// This process's descriptors of regular files that have tokens.
+pub fn open_files() -> Vec<(Key, Subject<'static>)> {
+    let subjects = numbered(c"/proc/self/fd").into_iter().map(Subject::of_descriptor);
+    subjects.filter_map(|subject| Some((subject.regular()?, subject))).collect()
+}
+
 /// A file, as far as this machine knows.
 #[derive(Clone, Copy)]
 pub struct Found {
@@ -135,6 +142,11 @@ impl Subject<'_> {
         let is_cached = (kind.is_file() || kind.is_dir()) && major(device) == 0 && !self.is_coherent(device);
         let key = || Key { inode: status.st_ino, cache: Cache { machine: machine(), device } };
         Some(Found { kind, key: is_cached.then(key) })
+    }
+
+    /// The token of a regular file, if it has one.
+    pub fn regular(self) -> Option<Key> {
+        self.find().filter(|found| found.kind.is_file())?.key
     }
 
     /// It asks no server, and so flushes no other file.

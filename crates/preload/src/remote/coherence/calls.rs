@@ -25,15 +25,11 @@ pub struct Sequel {
 
 /// Gets the token of a regular file, if it has one.
 pub fn acquire(subject: Subject, want: Want) -> Option<Use> {
-    acquire_found(subject, regular(subject)?, want)
+    acquire_found(subject, subject.regular()?, want)
 }
 
 fn acquire_found(subject: Subject, key: Key, want: Want) -> Option<Use> {
     holder::acquire(key, want, Some(subject), |grant| _ = grant.is_stale.then(|| subject.renew()))
-}
-
-pub fn regular(subject: Subject) -> Option<Key> {
-    subject.find().filter(|found| found.kind.is_file())?.key
 }
 
 /// What a call is about: its last name, or else its first descriptor.

@@ -1,6 +1,6 @@
 //! The tokens that this process holds. Any of its threads may use them, and none of this touches shared memory.
 
-use super::caches::Subject;
+use super::caches::{Subject, open_files};
 use super::messages::{Grant, Key, Message, Recall, Right, Want};
 use super::post::send_to_manager;
 use crate::base::context::{Flag, ProcessWide};
@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// With more tokens than this, one whose file is closed is given back for each new one.
 const MAX_TOKENS: usize = 4096;
@@ -31,7 +32,7 @@ struct Token {
     /// Whether a recall is being answered, and whether its calls have returned. Until then only a close may begin.
     is_yielding: bool,
     is_flushing: bool,
-    /// Those by which it has been used. The runtime's own cannot be found otherwise.
+    /// Those by which it has been used, and which were open at the last recall. The runtime's own cannot be found otherwise.
     descriptors: BTreeSet<c_int>,
     /// Whether another machine keeps the file until it is closed here.
     is_removed: bool,
@@ -50,6 +51,7 @@ impl Token {
 /// With the count of this process's moves. The manager forgets all when the job goes back.
 static TOKENS: ProcessWide<(u32, BTreeMap<Key, Token>)> = ProcessWide::new((0, BTreeMap::new()));
 static CHANGED: LazyLock<Event> = LazyLock::new(Event::default);
+static WRITES_THROUGH: AtomicBool = AtomicBool::new(false);
 /// Whether the job has ended, so that nobody is left to ask.
 pub static IS_OVER: Flag = Flag::new();
 
@@ -75,7 +77,7 @@ fn look<R>(key: Key, work: impl FnOnce(&mut Token) -> R) -> R {
         let result = work(token);
         if token.is_idle()
             && token.right == Right::None
-            && !token.is_removed
+            && token.descriptors.is_empty()
             && token.kept.is_none()
             && token.owed.is_none()
         {
@@ -106,6 +108,9 @@ pub struct Use(Key);
 
 impl Drop for Use {
     fn drop(&mut self) {
+        if WRITES_THROUGH.load(SeqCst) {
+            flush_if_writer(self.0);
+        }
         change(self.0, |token| token.calls -= 1);
     }
 }
@@ -201,6 +206,7 @@ fn give_back_if_closed(key: Key) {
         token.is_asking = false;
         if is_given {
             (token.right, token.is_removed, token.calls) = (Right::None, false, token.calls - 1);
+            token.descriptors.clear();
         }
     });
 }
@@ -213,6 +219,40 @@ fn open_descriptors(key: Key) -> Vec<c_int> {
             && Subject::of_descriptor(number).is_known_as(key)
     };
     numbers.into_iter().filter(is_its).collect()
+}
+
+/// Closing any descriptor that is for writing has flushed the file, so nothing is left to do without one.
+fn flush(key: Key, open: &[c_int]) {
+    let may_write =
+        |&number: &c_int| fcntl_getfl(borrow(number)).is_ok_and(|it| it & OFlags::RWMODE != OFlags::RDONLY);
+    if let Some(Err(error)) = open.iter().copied().find(may_write).map(|number| fdatasync(borrow(number)))
+        && error != Errno::BADF
+    {
+        look(key, |token| token.owed = token.owed.or(Some(error)));
+    }
+}
+
+fn flush_if_writer(key: Key) {
+    if right_to(key) == Right::Write {
+        flush(key, &open_descriptors(key));
+    }
+}
+
+pub fn right_to(key: Key) -> Right {
+    look(key, |token| token.right)
+}
+
+/// Flushes all files, and runs `work`. Whatever a deputy writes meanwhile is flushed at once.
+pub fn writing_through(work: impl FnOnce()) {
+    WRITES_THROUGH.store(true, SeqCst);
+    open_files()
+        .into_iter()
+        .map(|(key, _)| key)
+        .collect::<BTreeSet<_>>()
+        .into_iter()
+        .for_each(flush_if_writer);
+    work();
+    WRITES_THROUGH.store(false, SeqCst);
 }
 
 /// Answers a recall. It takes a thread of its own, since it waits for calls and for the server.
@@ -233,14 +273,12 @@ pub fn handle_recall(key: Key, recall: Recall) {
     let Some((has_written, kept)) = wait(key, lower) else { return };
     drop(kept);
     let open = open_descriptors(key);
-    // Closing any descriptor that is for writing has flushed the file.
-    let may_write =
-        |number: &&c_int| fcntl_getfl(borrow(**number)).is_ok_and(|it| it & OFlags::RWMODE != OFlags::RDONLY);
-    let flushed =
-        open.iter().filter(|_| has_written).find(may_write).map(|&number| fdatasync(borrow(number)));
+    if has_written {
+        flush(key, &open);
+    }
     let is_open = !open.is_empty();
     change(key, |token| {
-        token.owed = token.owed.or(flushed.and_then(Result::err).filter(|&error| error != Errno::BADF));
+        token.descriptors = open.into_iter().collect();
         token.is_removed |= is_open && recall == Recall::ForRemoval;
         (token.is_yielding, token.is_flushing) = (false, false);
     });

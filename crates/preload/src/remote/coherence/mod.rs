@@ -32,9 +32,10 @@ use caches::Subject;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::Peer;
-use messages::{Key, Message};
+use messages::{Key, Message, Right};
 use rustix::io::Errno;
 use std::cell::Cell;
+use std::ffi::CStr;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 const HERE: Subject = Subject(Name { folder: libc::AT_FDCWD, path: c"." }, true);
@@ -96,7 +97,9 @@ pub fn make(call: SystemCall, make: impl FnOnce(SystemCall) -> Result<usize, Err
         (if used.is_some() { Ok(make(call)) } else { Err(make) }, sequel)
     });
     let result = outcome.unwrap_or_else(|make| make(call));
-    undisturbed(|| privately(move || sequel.follow(call, result)))
+    let result = undisturbed(|| privately(move || sequel.follow(call, result)));
+    runtime::pause::catch_up();
+    result
 }
 
 /// Runs `work`, in which the runtime itself uses a file. It must touch no shared memory.
@@ -122,7 +125,33 @@ pub fn sync(file: BorrowedFd) -> Result<(), Errno> {
 pub fn drop_unmapped_pages(file: BorrowedFd) {
     let subject = Subject::of_descriptor(file.as_raw_fd());
     if applies() {
-        privately(move || calls::regular(subject).inspect(|_| subject.renew()));
+        privately(move || subject.regular().inspect(|_| subject.renew()));
+    }
+}
+
+/// Has this machine know what the job has done to a name, before the runtime itself uses that.
+pub fn look_up(path: &CStr) {
+    if applies() && !path.is_empty() {
+        let subject = Subject(Name { folder: libc::AT_FDCWD, path }, true);
+        undisturbed(|| privately(move || names::look_up(subject)));
+    }
+}
+
+/// Runs `stand_still`, in which this worker pauses for a checkpoint. No token can be asked for then, so the server must have all
+/// writes by the time that every worker has paused.
+pub fn pausing(stand_still: impl FnOnce()) {
+    if applies() && is_in_use() {
+        busily(|| holder::writing_through(stand_still))
+    } else {
+        busily(stand_still)
+    }
+}
+
+/// To be called once every worker has. The checkpoint notes the length of each open file.
+pub fn renew_open_files() {
+    if is_in_use() {
+        let is_stale = |(key, _): &(Key, Subject)| holder::right_to(*key) == Right::None;
+        caches::open_files().into_iter().filter(is_stale).for_each(|(_, subject)| subject.renew());
     }
 }
 

@@ -6,6 +6,7 @@ use super::access::Stores;
 use super::scratch;
 use super::views::Real;
 use crate::base::context::{ProcessWide, me};
+use crate::remote::coherence::{self, Want};
 use crate::remote::identity::Identity;
 use crate::remote::opened::Holder;
 use crate::remote::parked;
@@ -74,6 +75,8 @@ pub fn keep(file: BorrowedFd, (window, offset, manner): (Range<usize>, u64, Mann
     let kept =
         Kept { file: own.map_or_else(|| duplicate(file), Ok)?, is_lent: manner == Manner::Lent, mapping };
     let number = kept.file.as_raw_fd();
+    // Another machine must not remove the file from under this descriptor.
+    coherence::using(kept.file.as_fd(), Want::Read, || ());
     KEPT.with(move |all| all.insert(window.start, kept));
     Ok(number)
 }
