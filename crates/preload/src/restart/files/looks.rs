@@ -2,7 +2,7 @@
 //! it may have them find that again.
 
 use super::line::{notify, query, tell_warden};
-use super::listings;
+use super::{listings, stakes};
 use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::patience::WAITS;
 use crate::base::signal_set::Signals;
@@ -54,23 +54,29 @@ pub(super) fn concerns(call: SystemCall) -> bool {
     is_active() && manner_of(call).is_some() && (!runtime::inside() || is_deputy()) && !is_child()
 }
 
-/// Nothing, for a name that is the system's or that the warden could not use.
-fn inquiry_of(call: SystemCall) -> Option<Inquiry> {
-    let (manner, index) = manner_of(call)?;
-    let directory = if index == 0 { AT_FDCWD } else { call.arguments[0] as RawFd };
+/// The absolute form of a name that is relative to the call's first argument, if that comes before its `index`.
+pub(super) fn absolute(call: SystemCall, index: usize, name: &CStr) -> Option<PathBuf> {
     let as_path = |text: &CStr| PathBuf::from(OsStr::from_bytes(text.to_bytes()));
-    let mut path = as_path(if manner == Manner::List { c"" } else { call.text(index)? });
-    // With a slash at its end, a name is followed and must be a directory's.
-    if path.as_os_str().as_bytes().ends_with(b"/") && manner == Manner::NoFollow {
-        return None;
-    } else if path.is_relative() {
-        let start = match directory {
+    let mut path = as_path(name);
+    if path.is_relative() {
+        let start = match if index == 0 { AT_FDCWD } else { call.arguments[0] as RawFd } {
             AT_FDCWD => rustix::process::getcwd(Vec::new()),
-            _ => rustix::fs::readlink(format!("/proc/self/fd/{directory}"), Vec::new()),
+            directory => rustix::fs::readlink(format!("/proc/self/fd/{directory}"), Vec::new()),
         };
         path = as_path(&start.ok()?).join(path);
     }
-    let path = PathBuf::from_iter(path.components());
+    Some(PathBuf::from_iter(path.components()))
+}
+
+/// Nothing, for a name that is the system's or that the warden could not use.
+fn inquiry_of(call: SystemCall) -> Option<Inquiry> {
+    let (manner, index) = manner_of(call)?;
+    let name = if manner == Manner::List { c"" } else { call.text(index)? };
+    // With a slash at its end, a name is followed and must be a directory's.
+    if name.to_bytes().ends_with(b"/") && manner == Manner::NoFollow {
+        return None;
+    }
+    let path = absolute(call, index, name)?;
     let time = SystemTime::UNIX_EPOCH + Duration::try_from(clock_gettime(ClockId::Realtime)).ok()?;
     let waits = (!IS_KEPT_WAITING.get()).then(|| WAITS.get());
     (path.is_absolute() && !warden::is_systems(&path)).then(|| Inquiry {
@@ -189,16 +195,21 @@ pub(super) fn note_wait(call: SystemCall, result: Result<usize, Errno>) {
 
 /// To be told of each of the program's calls. Whoever reads what it prints may go on to change what it has looked at.
 pub fn before_call(call: SystemCall) {
+    if !is_active() || runtime::inside() || is_child() {
+        return;
+    }
     let prints = [SYS_write, SYS_writev].contains(&call.number) && [1, 2].contains(&call.arguments[0]);
-    if prints && !runtime::inside() && !is_child() && HAS_UNLOGGED.replace(false) {
+    if prints && HAS_UNLOGGED.replace(false) {
         tell_warden(&FromWorker::Flush);
     }
+    stakes::before_call(call);
 }
 
 /// To be called as the worker prepares for a checkpoint or leaves the job, so that none of its looks is taken for a later one.
 pub fn before_checkpoint() {
     IS_KEPT_WAITING.set(false);
     IS_IN_PRESENT.set(false);
+    stakes::before_checkpoint();
     if HAS_UNLOGGED.replace(false) {
         query(&FromWorker::Flush);
     }

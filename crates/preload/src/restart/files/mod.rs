@@ -9,6 +9,7 @@ mod listings;
 mod looks;
 pub mod process_id;
 mod sleeps;
+mod stakes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
 pub use looks::{before_call, before_checkpoint};
@@ -44,6 +45,7 @@ impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
         let make = |call: Self| {
+            stakes::before_making(call);
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
             result
@@ -264,7 +266,7 @@ pub fn tell_of_code() {
     let objects = crate::base::image::objects();
     let libraries = objects.iter().skip(1).filter(|it| !it.is_this_library()).map(|it| it.path());
     for path in libraries.chain([std::ffi::OsStr::from_bytes(program.to_bytes()).as_ref()]) {
-        if !warden::is_systems(path) && path.canonicalize().is_ok_and(|real| real != path) {
+        if !warden::is_installed(path) && path.canonicalize().is_ok_and(|real| real != path) {
             let name = Name { directory: AT_FDCWD, path: path.into(), follows: true };
             tell_warden(&FromWorker::Change(Change::Follow(name)));
         }
