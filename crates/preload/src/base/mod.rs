@@ -10,6 +10,7 @@ pub mod context;
 pub mod cores;
 pub mod dispositions;
 pub mod errors;
+pub mod file_systems;
 pub mod guards;
 pub mod halting;
 pub mod image;

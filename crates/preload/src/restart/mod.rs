@@ -14,6 +14,7 @@ mod producers;
 mod reaping;
 mod senders;
 pub mod termination;
+pub mod write_through;
 
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;

@@ -1,7 +1,8 @@
-//! Which file systems have a cache on each machine, and how Linux is made to drop what that has.
+//! What one machine's cache has of a file, and how Linux is made to drop that.
 
 use super::messages::{Cache, Key};
 use crate::base::context::{ProcessWide, me};
+use crate::base::file_systems::is_coherent;
 use crate::base::signature::Name;
 use crate::base::system_call::SystemCall;
 use crate::remote::identity::Identity;
@@ -10,83 +11,19 @@ use lockclock::runtime::Deadline;
 use lockclock_sys::clock;
 use lockclock_sys::descendants::numbered;
 use rustc_hash::FxBuildHasher;
-use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Stat, StatxFlags};
-use rustix::fs::{fadvise, fstatfs, major, makedev, open, openat, statat, statx};
+use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Stat, StatFs, StatxFlags};
+use rustix::fs::{fadvise, fstatfs, linkat, makedev, open, openat, statat, statx};
 use rustix::io::{Errno, read};
-use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
-/// The kinds of file system without a block device that only one kernel has, or that keep their caches in agreement themselves.
-/// Any other is taken to be like NFS.
-const COHERENT: [libc::c_long; 21] = {
-    use libc::*;
-    const RAMFS: c_long = 0x8584_58f6;
-    const ZFS: c_long = 0x2fc1_2fc1;
-    const MQUEUE: c_long = 0x1980_0202;
-    const LUSTRE: c_long = 0x0bd0_0bd0;
-    const GPFS: c_long = 0x4750_4653;
-    const ANONYMOUS: c_long = 0x0904_1934;
-    const PIDFS: c_long = 0x5049_4446;
-    [
-        TMPFS_MAGIC,
-        BTRFS_SUPER_MAGIC,
-        OVERLAYFS_SUPER_MAGIC,
-        HUGETLBFS_MAGIC,
-        PROC_SUPER_MAGIC,
-        SYSFS_MAGIC,
-        CGROUP_SUPER_MAGIC,
-        CGROUP2_SUPER_MAGIC,
-        DEVPTS_SUPER_MAGIC,
-        DEBUGFS_MAGIC,
-        TRACEFS_MAGIC,
-        SECURITYFS_MAGIC,
-        AUTOFS_SUPER_MAGIC,
-        NSFS_MAGIC,
-        RAMFS,
-        ZFS,
-        MQUEUE,
-        LUSTRE,
-        GPFS,
-        ANONYMOUS,
-        PIDFS,
-    ]
-};
-
 /// The pauses between attempts to drop pages double within these bounds.
 const PAUSES: Range<Duration> = Duration::from_micros(100)..Duration::from_millis(10);
 
-/// What this process has found out since it last moved.
-struct Known {
-    moves: u32,
-    machine: Option<u64>,
-    /// By device.
-    is_coherent: BTreeMap<u64, bool>,
-}
-
-static KNOWN: ProcessWide<Known> = ProcessWide::new(Known::after(0));
-
-impl Known {
-    const fn after(moves: u32) -> Self {
-        Self { moves, machine: None, is_coherent: BTreeMap::new() }
-    }
-}
-
-fn with_known<R>(work: impl FnOnce(&mut Known) -> R) -> R {
-    KNOWN.with(|known| {
-        if known.moves != clock::moves() {
-            *known = Known::after(clock::moves());
-        }
-        work(known)
-    })
-}
-
-/// Whether this process has met any such file system.
-pub fn are_any_known() -> bool {
-    KNOWN.with(|known| known.is_coherent.values().any(|is_coherent| !is_coherent))
-}
+/// What [`machine`] has given, with the count of this process's moves at that time.
+static MACHINE: ProcessWide<Option<(u32, u64)>> = ProcessWide::new(None);
 
 /// Stands for the running kernel. A worker that may not ask which that is counts as a machine of its own.
 pub fn machine() -> u64 {
@@ -95,7 +32,10 @@ pub fn machine() -> u64 {
         let mut id = [0; 64];
         read(file, &mut id).ok().map(|_| FxBuildHasher.hash_one(id))
     };
-    with_known(|known| *known.machine.get_or_insert_with(|| boot().unwrap_or(me().0.into())))
+    MACHINE.with(|known| {
+        known.take_if(|(moves, _)| *moves != clock::moves());
+        known.get_or_insert_with(|| (clock::moves(), boot().unwrap_or(me().0.into()))).1
+    })
 }
 
 /// This process's descriptors of regular files that have tokens.
@@ -139,7 +79,7 @@ impl Subject<'_> {
     pub fn find(self) -> Option<Found> {
         let status = self.status().ok()?;
         let (kind, device) = (FileType::from_raw_mode(status.st_mode), status.st_dev);
-        let is_cached = (kind.is_file() || kind.is_dir()) && major(device) == 0 && !self.is_coherent(device);
+        let is_cached = (kind.is_file() || kind.is_dir()) && !is_coherent(device, || self.file_system());
         let key = || Key { inode: status.st_ino, cache: Cache { machine: machine(), device } };
         Some(Found { kind, key: is_cached.then(key) })
     }
@@ -158,16 +98,11 @@ impl Subject<'_> {
             == Ok((key.cache.device, key.inode))
     }
 
-    fn is_coherent(self, device: u64) -> bool {
-        with_known(|known| known.is_coherent.get(&device).copied()).unwrap_or_else(|| {
-            let system = match self.descriptor() {
-                Some(_) => fstatfs(self.0.start()),
-                None => self.reach().and_then(fstatfs),
-            };
-            let Ok(is_coherent) = system.map(|it| COHERENT.contains(&it.f_type)) else { return false };
-            with_known(|known| known.is_coherent.insert(device, is_coherent));
-            is_coherent
-        })
+    fn file_system(self) -> Result<StatFs, Errno> {
+        match self.descriptor() {
+            Some(_) => fstatfs(self.0.start()),
+            None => self.reach().and_then(fstatfs),
+        }
     }
 
     /// A descriptor that only keeps the file. Closing it drops no lock.
@@ -192,7 +127,13 @@ impl Subject<'_> {
         );
     }
 
-    /// The same, and drops the pages of a regular file.
+    /// Has the kernel look the name up again, as it must before it gives that to a new file. This call makes none, since a folder
+    /// cannot be linked. Clients other than NFS's trust a name for a fixed time, whatever becomes of its folder.
+    pub fn renew_name(self) {
+        _ = linkat(rustix::fs::CWD, c"/", self.0.start(), self.0.path, AtFlags::empty());
+    }
+
+    /// Renews the attributes, and drops the pages of a regular file.
     ///
     /// Opening it is what nfs(5) names for that, and is all that some other clients heed. But it does not do: a server's times may
     /// be too coarse to show a change, and Linux keeps its pages for as long as the file is open for writing.

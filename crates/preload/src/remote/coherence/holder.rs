@@ -1,6 +1,6 @@
 //! The tokens that this process holds. Any of its threads may use them, and none of this touches shared memory.
 
-use super::caches::{Subject, open_files};
+use super::caches::Subject;
 use super::messages::{Grant, Key, Message, Recall, Right, Want};
 use super::post::send_to_manager;
 use crate::base::context::{Flag, ProcessWide};
@@ -16,7 +16,6 @@ use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// With more tokens than this, one whose file is closed is given back for each new one.
 const MAX_TOKENS: usize = 4096;
@@ -51,7 +50,6 @@ impl Token {
 /// With the count of this process's moves. The manager forgets all when the job goes back.
 static TOKENS: ProcessWide<(u32, BTreeMap<Key, Token>)> = ProcessWide::new((0, BTreeMap::new()));
 static CHANGED: LazyLock<Event> = LazyLock::new(Event::default);
-static WRITES_THROUGH: AtomicBool = AtomicBool::new(false);
 /// Whether the job has ended, so that nobody is left to ask.
 pub static IS_OVER: Flag = Flag::new();
 
@@ -108,9 +106,6 @@ pub struct Use(Key);
 
 impl Drop for Use {
     fn drop(&mut self) {
-        if WRITES_THROUGH.load(SeqCst) {
-            flush_if_writer(self.0);
-        }
         change(self.0, |token| token.calls -= 1);
     }
 }
@@ -232,27 +227,8 @@ fn flush(key: Key, open: &[c_int]) {
     }
 }
 
-fn flush_if_writer(key: Key) {
-    if right_to(key) == Right::Write {
-        flush(key, &open_descriptors(key));
-    }
-}
-
 pub fn right_to(key: Key) -> Right {
     look(key, |token| token.right)
-}
-
-/// Flushes all files, and runs `work`. Whatever a deputy writes meanwhile is flushed at once.
-pub fn writing_through(work: impl FnOnce()) {
-    WRITES_THROUGH.store(true, SeqCst);
-    open_files()
-        .into_iter()
-        .map(|(key, _)| key)
-        .collect::<BTreeSet<_>>()
-        .into_iter()
-        .for_each(flush_if_writer);
-    work();
-    WRITES_THROUGH.store(false, SeqCst);
 }
 
 /// Answers a recall. It takes a thread of its own, since it waits for calls and for the server.

@@ -25,6 +25,7 @@ mod post;
 pub use messages::Want;
 
 use crate::base::context::{ACTIVE, MAIN, in_program, is_alone, is_child, me};
+use crate::base::file_systems;
 use crate::base::signature::Name;
 use crate::base::system_call::SystemCall;
 use crate::base::system_calls::Deed;
@@ -76,7 +77,7 @@ pub fn start() {
 
 /// Whether the calls that the runtime's other threads make through libc must be seen too.
 pub fn is_in_use() -> bool {
-    caches::are_any_known()
+    file_systems::has_met_incoherent() && runtime::welcome().job.machines > 1
 }
 
 /// Whether a call must be made by [`make`].
@@ -137,21 +138,14 @@ pub fn look_up(path: &CStr) {
     }
 }
 
-/// Runs `stand_still`, in which this worker pauses for a checkpoint. No token can be asked for then, so the server must have all
-/// writes by the time that every worker has paused.
-pub fn pausing(stand_still: impl FnOnce()) {
-    if applies() && is_in_use() {
-        busily(|| holder::writing_through(stand_still))
-    } else {
-        busily(stand_still)
-    }
-}
-
-/// To be called once every worker has. The checkpoint notes the length of each open file.
+/// For a checkpoint, which notes the length of each open file. No token can be asked for then, and none is needed: all workers
+/// have paused, and in such a job the server is sent each write at once.
 pub fn renew_open_files() {
-    if is_in_use() {
+    if applies() && is_in_use() {
         let is_stale = |(key, _): &(Key, Subject)| holder::right_to(*key) == Right::None;
-        caches::open_files().into_iter().filter(is_stale).for_each(|(_, subject)| subject.renew());
+        privately(|| {
+            caches::open_files().into_iter().filter(is_stale).for_each(|(_, subject)| subject.renew())
+        });
     }
 }
 

@@ -8,9 +8,11 @@ use super::holder;
 use super::messages::{Cache, Key, Want};
 use crate::base::context::ProcessWide;
 use crate::base::signature::Name;
+use rustc_hash::FxBuildHasher;
 use rustix::fs::readlinkat;
 use std::collections::BTreeMap;
 use std::ffi::CString;
+use std::hash::BuildHasher;
 
 /// No file has this inode, and no file system this device.
 pub const INODE: u64 = 0;
@@ -21,6 +23,7 @@ const MAX_LINKS: usize = 40;
 const MAX_RENEWED: usize = 1 << 16;
 
 /// How often this process has got the token back while other machines were changing names, and what that count was when each file was last renewed.
+/// A name is listed by a hash of it and its folder.
 static RENEWED: ProcessWide<(u64, BTreeMap<Key, u64>)> = ProcessWide::new((0, BTreeMap::new()));
 
 /// A cache that conflicts with every real one. It stands for a child's, or any other program's.
@@ -39,12 +42,12 @@ pub fn announce(cache: Cache) {
     acquire(cache, Want::Write);
 }
 
-/// Renews the attributes of a file or a folder, if anything may have changed since that was last done.
-fn renew(subject: Subject, key: Key) {
+/// Runs `renew`, if anything may have changed since that was last done for this key.
+fn once_per_change(key: Key, renew: impl FnOnce()) {
     acquire(key.cache, Want::Read);
     let (now, then) = RENEWED.with(|(count, renewed)| (*count, renewed.get(&key).copied().unwrap_or(0)));
     if then < now {
-        subject.renew_attributes();
+        renew();
         RENEWED.with(|(_, renewed)| {
             if renewed.len() >= MAX_RENEWED {
                 renewed.clear();
@@ -63,7 +66,9 @@ pub fn look_up(Subject(name, follows): Subject) -> Option<Cache> {
     let root = |path: &[u8]| path.starts_with(b"/").then(|| c"/".to_owned());
     let visit = |path: &CString| {
         let subject = Subject(Name { path, ..name }, false);
-        subject.find().inspect(|found| _ = found.key.inspect(|&key| renew(subject, key)))
+        subject.find().inspect(|found| {
+            _ = found.key.inspect(|&key| once_per_change(key, || subject.renew_attributes()))
+        })
     };
     let (mut ahead, mut links) = (parts(name.path.to_bytes()), 0);
     let mut reached = root(name.path.to_bytes()).unwrap_or_default();
@@ -71,6 +76,10 @@ pub fn look_up(Subject(name, follows): Subject) -> Option<Cache> {
     while let Some(part) = ahead.pop() {
         let gap: &[u8] = if reached.is_empty() { b"" } else { b"/" };
         let next = CString::new([reached.to_bytes(), gap, &part].concat()).expect("a path has no zero");
+        if let Some(folder) = last.key {
+            let entry = Key { inode: FxBuildHasher.hash_one((folder.inode, &part)), ..folder };
+            once_per_change(entry, || Subject(Name { path: &next, ..name }, false).renew_name());
+        }
         let Some(found) = visit(&next) else { break };
         if !found.kind.is_symlink() {
             (reached, last) = (next, found);

@@ -156,7 +156,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         if let (Some(file), Ok(count)) = (call.taken_from(), result) {
             runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
         }
-        result
+        super::write_through::after(call, result)
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
 }

@@ -168,7 +168,7 @@ fn store_here(file: BorrowedFd, pages: Vec<Stores>) -> Result<(), Errno> {
             munmap(real, PAGE_SIZE)?;
         }
     }
-    Ok(())
+    restart::write_through::send(file.as_raw_fd())
 }
 
 type Work<A, R> = fn(BorrowedFd, A) -> Result<R, Errno>;

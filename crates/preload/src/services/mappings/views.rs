@@ -273,6 +273,8 @@ struct SavedFile {
 impl Saved {
     /// An error says what the worker has that could not be mapped again.
     pub fn capture() -> Result<Self, String> {
+        // This is the first part of a checkpoint to look at any file.
+        coherence::renew_open_files();
         with_own(|own| {
             let mut saved = Self { files: Vec::new(), left_out: vec![VIEWS] };
             for (&start, home) in own.attached.iter().filter(|(_, it)| it.is_home) {
