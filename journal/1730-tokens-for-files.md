@@ -23,7 +23,8 @@ Only the last was built. The others lost on paper.
 This comes from reading `fs/nfs/inode.c` and `fs/nfs/write.c`. No real NFS was at hand.
 
 - `statx` with `AT_STATX_FORCE_SYNC` asks the server. For a folder that has changed, that voids its cached names.
-- That does not drop a file's pages while it is open for writing on that machine: `nfs_update_inode` puts it off. So they are dropped by `POSIX_FADV_DONTNEED`.
+- Other clients, as FUSE's, trust a name for a fixed time. A `linkat` that is bound to fail has Linux look that name up again.
+- Neither drops a file's pages while it is open for writing on that machine: `nfs_update_inode` puts it off. So they are dropped by `POSIX_FADV_DONTNEED`.
 - That passes over pages that are being read ahead, so it is repeated while `cachestat` finds any, for up to 13 ms. Only one worker of a machine does so, while the others wait, or they would drop each other's pages.
 - `nfs_can_extend_write` widens a write to a whole cached page. So a token is for a whole file, and not for a range of bytes.
 - `fdatasync` reports an error once. The error of a recall's flush is kept for the program's next `fsync` or `close`.
@@ -31,6 +32,7 @@ This comes from reading `fs/nfs/inode.c` and `fs/nfs/write.c`. No real NFS was a
 ## Wrong guesses
 
 - That the code which holds a token makes no call that needs one. Dropping a descriptor goes through libc, and is trapped, so a `close` waited for the recall that waited for it.
+- That it does not matter whether the attributes are asked for before or after the file is opened again. With a client that checks only at `open`, the kernel then appended at the old size.
 - That a view stayed stale under `restart`. The posed machines shared their process ids, so a thread had reached the file through `/proc`, by another machine's mount.
 
 ## What it costs

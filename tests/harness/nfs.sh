@@ -23,7 +23,7 @@ machines() {
         PORT=port$PORTS ADDRESS=10.0.0.$((index + 1)) \
             unshare -m $network -p -f --mount-proc --kill-child sh -c "$plug && $own"' && cd shared && "$@"; exit' sh timeout -k 2 "$LIMIT" \
             "$LC" run --name "$NAME" --hosts $hosts --host-index $index --key-file ../key "$@" >>out 2>>err </dev/null &
-        jobs+=($!)
+        jobs+=($!); echo $! >machine$index.pid
     done
     wait "${jobs[0]}"; STATUS=$?; wait "${jobs[@]:1}"
 }
