@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Three machines that mount one folder, each with a cache of its own. In the control they have one mount, and so one cache.
 cc -O2 -w "$(dirname "$(realpath "$HERE/nfs.sh")")/nfs_client.c" -o client && mkdir server shared || harness "cannot compile"
 trap 'cd /; umount -l "$WORK/shared" 2>/dev/null; rm -rf "$WORK"' EXIT
@@ -8,7 +9,7 @@ natively() { native env -C shared ../prog "$@"; rm -rf shared/*; }
 machines() {
     LIMIT=$1; shift
     (umask 077; head -c 32 /dev/urandom >key); : >out; : >err
-    local own='./client server shared' jobs=() hosts=127.0.0.1,127.0.0.2,127.0.0.3 network= plug=true
+    local own='./client server shared' jobs=() hosts=127.0.0.1,127.0.0.2,127.0.0.3 network='' plug=true
     is_control && own=true
     # Wardens that cannot see each other's processes must each have a network of their own.
     if [[ "$*" = *restart* ]]; then
