@@ -8,6 +8,8 @@ mod looks;
 mod mapped_inputs;
 #[path = "revival/pauses.rs"]
 mod pauses;
+#[path = "revival/shared_files.rs"]
+mod shared_files;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

@@ -1,6 +1,6 @@
-//! Gives the program each sending of SIGUSR1 or SIGUSR2 once, however many of the job's processes it was sent to.
+//! Gives the program each sending of a signal that the command passes on once, however many of the job's processes it was sent to.
 //!
-//! Slurm, or a `kill` of the process group, signals them all. `main` or a rank then gets the signal directly, and again from
+//! Slurm, a terminal, or a `kill` of the process group, signals them all. `main` or a rank then gets the signal directly, and again from
 //! the command. The two name the same sender, and whichever comes second is dropped. So is what another thread's process gets.
 //!
 //! Why it is safe. `main` and ranks drop a signal only against one that they have admitted from the same sender by the other
@@ -11,9 +11,9 @@ use libc::{c_int, siginfo_t};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::ancestry;
-use lockclock_sys::user_signal::{BOTH, Header, Mark};
+use lockclock_sys::user_signal::{self, Header, Mark, PASSED};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 /// Signals that come by the two routes further apart than this are two sendings.
 const PAIRING_SECONDS: i16 = 10;
@@ -21,9 +21,13 @@ const PAIRING_SECONDS: i16 = 10;
 /// So many senders are remembered.
 const SENDERS: usize = 8;
 
-/// For each of the two signals, packed [`Unpaired`]s. A handler can take no lock.
-static UNPAIRED: [[AtomicU64; SENDERS]; BOTH.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
+/// For each of the signals, packed [`Unpaired`]s. A handler can take no lock.
+static UNPAIRED: [[AtomicU64; SENDERS]; PASSED.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
+static PAIRS_SIGTERM: AtomicBool = AtomicBool::new(true);
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether an admitted one has been made pending again. A duplicate that has come just before has swallowed it, and stands for it.
+static IS_PUT_BACK: [AtomicBool; PASSED.len()] = [const { AtomicBool::new(false) }; _];
 
 /// One sender's signals that have come by one route alone.
 #[derive(Clone, Copy, Default)]
@@ -53,17 +57,49 @@ impl Unpaired {
     }
 }
 
+/// Says that SIGTERM asks for a last checkpoint, whichever process it is sent to. The command does not pass it on then.
+pub(super) fn leave_sigterm_alone() {
+    PAIRS_SIGTERM.store(false, Relaxed);
+}
+
+fn index_of(signal: c_int) -> Option<usize> {
+    PASSED.iter().position(|&it| it == signal && (it != libc::SIGTERM || PAIRS_SIGTERM.load(Relaxed)))
+}
+
 /// Whether the program is to get a signal that this process has taken from the kernel. If so, it then looks as if `kill` had
 /// sent it here, and is admitted wherever it is sent on.
 pub fn admit(info: &mut siginfo_t) -> bool {
     let header = Header::of(info);
-    let Some(index) = BOTH.iter().position(|&it| it == header.number) else { return true };
+    let Some(index) = index_of(header.number) else { return true };
+    IS_PUT_BACK[index].swap(false, Relaxed) | is_new(header, index)
+}
+
+/// Takes the signal if it is pending, and makes it pending again unless it is a duplicate. True if it has dropped one.
+pub fn drop_duplicate(signal: c_int) -> bool {
+    let Some(index) = index_of(signal) else {
+        return false;
+    };
+    // Otherwise these calls would be trapped, and served as the program's.
+    super::privately(|| {
+        let Some(mut info) = user_signal::take_pending(signal) else { return false };
+        let is_admitted = admit(&mut info);
+        if is_admitted {
+            IS_PUT_BACK[index].store(true, Relaxed);
+            user_signal::put_back(&info);
+        }
+        !is_admitted
+    })
+}
+
+fn is_new(header: &mut Header, index: usize) -> bool {
     let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
-    let is_direct = header.code == libc::SI_USER && !header.is(Mark::Admitted);
+    let is_direct = [libc::SI_USER, libc::SI_KERNEL].contains(&header.code) && !header.is(Mark::Admitted);
     if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {
         return true;
     }
-    header.code = libc::SI_USER;
+    if is_forwarded {
+        header.code = libc::SI_USER;
+    }
     header.set(Mark::Admitted);
     let (sender, own, welcome) = (header.sender, rustix::process::getpid().as_raw_pid(), super::welcome());
     if welcome.job.mode == Mode::Threads && welcome.worker != WorkerId(0) {

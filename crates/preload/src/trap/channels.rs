@@ -1,6 +1,7 @@
 //! Threads may hand work over through a pipe, a socket, an `eventfd` or a signal, and leave the data in memory. So
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
+use super::signs;
 use crate::base::context::is_alone;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::Deed;
@@ -103,7 +104,7 @@ pub fn with_other_lockers(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
     Some(result)
 }
 
-/// Has `make` make a call, and keeps mappings in step if a child may be at its other end.
+/// Has `make` make a call, and keeps mappings in step if a child may be at its other end, or any program may take it as a sign.
 pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
     let meets = matches!(call.deed(), Deed::Meet | Deed::Lock);
     let signals = call.deed() == Deed::Signal && !call.signals_own_thread();
@@ -116,22 +117,25 @@ pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated
     let hears = || meets || call.awaits_event() || ear.is_some_and(is_on_channel);
     let may_hear = meets || call.awaits_event() || ear.is_some();
     if !(may_hear || signals || mouth.is_some()) {
-        return make(call);
+        return signs::around(call, make);
     } else if meets {
         outsiders::look_for_new_children();
     }
     if !outsiders::may_share() {
         // Another thread may start the first child while this one waits.
-        let result = make(call);
+        let result = signs::around(call, make);
         if may_hear && !is_alone() && matches!(result, Some(Ok(_))) && outsiders::may_share() && hears() {
             outsiders::keep_in_step(Moment::Hearing);
         }
         return result;
     }
-    if meets || signals || mouth.is_some_and(is_on_channel) {
+    let (tells, hears) = (meets || signals || mouth.is_some_and(is_on_channel), hears());
+    if !(tells || hears) {
+        return signs::around(call, make);
+    } else if tells {
         outsiders::keep_in_step(if call.ended().is_some() { Moment::Parting } else { Moment::Telling });
     }
-    if !hears() {
+    if !hears {
         return make(call);
     }
     let result = make(call).unwrap_or_else(|| call.make_staged());

@@ -338,6 +338,7 @@ unsafe extern "C" fn read(stream: usize, buffer: *mut u8, _: usize) -> isize {
 unsafe extern "C" fn write(stream: usize, bytes: *const u8, count: usize) -> isize {
     // SAFETY: libc passes that many bytes.
     let bytes = unsafe { std::slice::from_raw_parts(bytes, count) };
+    (neighbours().before_sign)();
     let (taken, result) = with(stream, |proxy| proxy.write(bytes));
     if let Err(error) = result {
         fail(error);

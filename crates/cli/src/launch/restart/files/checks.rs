@@ -1,11 +1,13 @@
 //! What must be true before any file is put back. If it is not, the job stops, and has changed nothing.
 
 use super::aside::ChildTimes;
+use super::guards::Guards;
 use super::owners::Owners;
 use super::recorder::PIECE_BYTES;
 use super::survey::Duty;
 use super::uncopied::reach;
-use super::{birth_of, look};
+use super::users::Users;
+use super::{birth_of, foreign, look, room};
 use crate::launch::restart::process::hash_of;
 use lockclock_protocol::restart::{Peer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,7 +52,42 @@ pub fn verify(duty: &Duty) -> Result<(), String> {
     check_no_name_is_a_strangers(duty)?;
     check_nothing_lacks(duty)?;
     check_nothing_is_delivered(duty)?;
-    if duty.has_spawned() { Ok(()) } else { check_nothing_is_added(duty) }
+    check_nothing_is_added(duty)?;
+    if duty.is_begun { Ok(()) } else { room::check(duty) }
+}
+
+/// Fails if going back would erase what another program has written, or take a file from under it.
+pub fn check_others(duty: &Duty, users: &Users, guards: &Guards) -> Result<(), String> {
+    if !duty.is_begun {
+        foreign::check(duty)?;
+    }
+    check_nothing_is_in_use(duty, users, guards)
+}
+
+/// Fails if another program uses a file that the job has made, and that going back can neither remove nor leave.
+fn check_nothing_is_in_use(duty: &Duty, users: &Users, guards: &Guards) -> Result<(), String> {
+    let (shareable, mut vacated, mut moved) = (duty.shareable(), BTreeSet::new(), BTreeSet::new());
+    for record in &duty.records {
+        if let Record::Moved(from, birth, _) = record {
+            vacated.insert(from.path());
+            moved.insert(*birth);
+        }
+    }
+    for (path, was) in duty.earliest() {
+        if (!matches!(was, Was::File(..)) || vacated.contains(path))
+            && !(shareable.contains(path) || guards.has(path))
+            && let Ok(Some(now)) = look(path)
+            && now.is_file()
+            && !moved.contains(&birth_of(&now))
+            && users.has_other(path, &now, false)
+        {
+            return Err(format!(
+                "another program has locked {} or is writing to it, and going back would remove it; the files are left as they are",
+                path.display()
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// No logged name led through a link. One that another program has made since would stay, and lead to files that are not put back.
@@ -185,9 +222,18 @@ fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
         let bound: &mut u64 = bounds.entry(key(path)).or_default();
         *bound = (*bound).max(if let Was::File(length, _) = was { *length } else { 0 });
     }
+    // A child may have added to any that was logged before it ended.
+    let (mut parents, mut logged) = (BTreeSet::new(), Vec::new());
     for record in &duty.records {
-        if let Record::Grown(place) = record {
-            bounds.remove(&key(place.path()));
+        match record {
+            Record::Grown(place) => _ = bounds.remove(&key(place.path())),
+            Record::Name(place, _) => logged.push(place.path()),
+            Record::Spawned(parent, _) => _ = parents.insert(parent),
+            Record::Reaped(parent, _) => _ = parents.remove(parent),
+            _ => {}
+        }
+        if !parents.is_empty() {
+            logged.drain(..).for_each(|path| _ = bounds.remove(&key(path)));
         }
     }
     let refusal = |path: &Path| {
