@@ -1,11 +1,9 @@
-/* main makes an output of zeroes. A thread on another machine opens it and writes its trace. It closes the file after a long computation. */
+/* The output is zeroes. A thread on another machine opens it and writes its trace. It closes the file after a long computation. */
 #include "common.h"
 #include <omp.h>
 
 int main(int argc, char **argv) {
     char text[9] = "";
-    int file = open("image", O_CREAT | O_TRUNC | O_WRONLY, 0600);
-    NEED(write(file, "00000000", 8) == 8 && !close(file));
 #pragma omp parallel num_threads(3)
     if (omp_get_thread_num() == 2) {
         int own = open("image", O_RDWR);
