@@ -8,13 +8,13 @@ mod folders;
 pub mod former_ids;
 mod identity;
 pub mod inherited;
+pub mod inodes;
 pub mod locks;
 pub mod owners;
 mod producers;
 mod reaping;
 mod senders;
 pub mod termination;
-pub mod write_through;
 
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;

@@ -13,11 +13,11 @@ mod stakes;
 mod writes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
-pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
+pub use stakes::tell_of_waits;
 
 use super::{
-    close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
+    close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
@@ -47,20 +47,40 @@ impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
         let make = |call: Self| {
-            stakes::before_making(call);
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
+            stakes::after_making(call, result);
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
-        if is_walk(self) { folders::follow(self, make) } else { make(self) }
+        let result = if is_walk(self) { folders::follow(self, make) } else { make(self) };
+        // SAFETY: it has succeeded.
+        result.inspect(|_| unsafe { inodes::renumber(self) })
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call) || signalfd::concerns(call)
+    needs_care(call)
+        || is_walk(call)
+        || looks::concerns(call)
+        || signalfd::concerns(call)
+        || inodes::concerns(call)
+}
+
+/// To be told of each system call.
+pub fn before_call(call: SystemCall) {
+    if is_active() && !runtime::inside() && !is_child() {
+        looks::before_call(call);
+        stakes::before_call(call);
+    }
+}
+
+/// To be called as the worker prepares for a checkpoint or leaves the job.
+pub fn before_checkpoint() {
+    looks::before_checkpoint();
+    stakes::before_checkpoint();
 }
 
 fn is_walk(call: SystemCall) -> bool {
@@ -144,14 +164,14 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
-            Some(Verdict::MayBeMade) => marked = None,
+            Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        let mut result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
         if let Some(write) = write {
-            runtime::privately(|| write.conclude(result));
+            result = runtime::privately(|| write.conclude(result));
         }
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));
@@ -163,7 +183,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         if let (Some(file), Ok(count)) = (call.taken_from(), result) {
             runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
         }
-        super::write_through::after(call, result)
+        result
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
 }
@@ -237,6 +257,11 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
             hold_lease();
         }
     }
+}
+
+/// To follow such stores, if the file may be on a network's file system. A frozen machine would send them when it wakes.
+pub fn after_stores(file: RawFd) -> Result<(), Errno> {
+    if is_active() { writes::flush(file).map(drop) } else { Ok(()) }
 }
 
 /// To be told before the program makes a change that is no such call.
