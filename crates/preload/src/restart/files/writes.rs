@@ -69,7 +69,7 @@ impl Write {
 }
 
 /// Sends a file's server what this machine has written, and does not wait for its disk.
-fn flush(file: RawFd) -> Result<usize, Errno> {
+pub(super) fn flush(file: RawFd) -> Result<usize, Errno> {
     let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: it takes no pointer.
     unsafe { SystemCall::new(SYS_sync_file_range, [file as usize, 0, 0, flags as usize]) }.make_raw()
