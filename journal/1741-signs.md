@@ -17,4 +17,15 @@ No worker knows which pages have been stored to ([1341](1341-watching-a-mapped-f
 A pass first looks for stores, and publishes only if it finds any. It runs none of the duties of a synchronisation, since it may come in the middle of `printf`.
 In a strict job output leaves without a `write` of the program's, so there the pass comes as each call that prints begins.
 
+**The cost,** in the worst case: 5,000 writes to a log, each after a store. These are single runs of the `quick` profile on 3 posed machines, with a load of 100 on 32 cores.
+
+| Mapping | Writer | Before | Now |
+|---|---|---|---|
+| 64 KB | `main`, alone | 0.12 s | 0.38 s |
+| 64 KB | a thread | 0.12 s | 16.6 s |
+| 64 MB | `main`, alone | 0.17 s | 2.3 s |
+| 64 MB | a thread | 0.26 s | 3.3 s |
+
+A small copy has no budget, and each write-back by a thread is a publication and several saved sections.
+
 **Left.** A sign beyond the budget, which has a case in `tests/known_bugs`. And a pass goes by address, with the first 128 bytes last, so a program that polls the bytes themselves may see a flag before its data.

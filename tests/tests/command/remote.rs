@@ -186,10 +186,10 @@ fn a_warden_that_is_slow_to_exit_spares_the_last_child() {
     let slowly =
         "#!/bin/sh\nstrace -o /dev/null -e inject=exit_group:delay_enter=2s sh \"$@\"; echo >> gone\n";
     fs::write(sandbox.path("slowly"), slowly).unwrap();
-    let run =
-        format!("./lockclock run {REMOTE} --on-failure restart --failure-timeout 60s -- ./leaver quiet");
+    // The head would wait for any other machine.
+    let run = "./lockclock run --hosts 127.0.0.1 --copies 1 --on-failure restart -- ./leaver quiet";
     remote_shell(&sandbox, &format!("install slowly shell; LOGIN_SHELL=./shell {run}")).finish().success();
-    eventually("the wardens to exit", || fs::read(sandbox.path("gone")).ok().filter(|it| it.len() == 3));
+    eventually("the warden to exit", || sandbox.path("gone").exists().then_some(()));
     sandbox.shell("kill -0 $(cat child) && touch go").finish().success();
     eventually("the child's work", || sandbox.path("done").exists().then_some(()));
 }
