@@ -3,6 +3,8 @@
 mod bank;
 mod checkpoints;
 mod locks;
+mod premises;
+mod producers;
 mod readers;
 mod refusals;
 mod rejoining;
