@@ -4,20 +4,21 @@ use super::files::{Recorder, looks};
 use super::logging::record;
 use super::state::Term;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Answer, Difference, Driver, Over, View};
-use lockclock_sys::warden::{Inquiry, Manner, Measure, Showing};
+use lockclock_protocol::restart::{Answer, Difference, Driver, Over, Record, Stake, View};
+use lockclock_sys::warden::{Contest, Inquiry, Manner, Measure, Showing};
 use std::path::Path;
 
 /// Decides what the worker is to find. That is recorded too, unless it is for the worker to tell.
 pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showing, Over> {
     let (path, question) = (Path::new(&inquiry.path), looks::question_of(inquiry));
-    let (is_concerned, is_over) = term.with(|state| {
-        let past = &state.run.workers.past;
-        (past.concerns(path, question), past.is_over())
+    let (is_concerned, is_over, may_log_later) = term.with(|state| {
+        let past = &mut state.run.workers.past;
+        (past.concerns(path, question), past.is_over(), past.may_log_later(path, question))
     })?;
+    let records_of = if may_log_later { Recorder::take_records } else { Recorder::settle };
     let mut view = View::Present;
     if is_concerned {
-        record(term, Recorder::settle)?;
+        record(term, records_of)?;
         view = term.with(|state| {
             let log = &state.logic.heritage.as_ref().expect("it has been recovered").undo;
             state.run.workers.past.view(log, term.warden.now(), path, question)
@@ -31,13 +32,20 @@ pub fn answer(term: &Term, worker: WorkerId, inquiry: &Inquiry) -> Result<Showin
         ))),
         View::Past(answer, difference) => {
             let showing = describe(&answer, difference);
+            let answer = match &showing {
+                Showing::Entries(changes) => looks::list_with(path, changes).map_or(answer, Answer::Entries),
+                _ => answer,
+            };
             record(term, |recorder| {
                 recorder.note_look(worker, inquiry, answer);
-                recorder.settle()
+                records_of(recorder)
             })?;
             Ok(showing)
         }
-        View::Present => {
+        View::Present | View::Claimed => {
+            if view == View::Claimed {
+                note_stake(term, Contest::Lasting)?;
+            }
             // What cannot be listed by its name here cannot be compared later either.
             if let Some(Ok(entries)) = (inquiry.manner == Manner::List).then(|| looks::list(path)) {
                 record(term, |recorder| {
@@ -60,6 +68,23 @@ fn describe(answer: &Answer, difference: Difference) -> Showing {
         }
         _ => Showing::Thing(None),
     }
+}
+
+/// Returns once every machine that needs to knows of it. Others may still have a past to show, though this one has none.
+pub fn note_stake(term: &Term, contest: Contest) -> Result<Showing, Over> {
+    let (has_past, may_be_anywhere) =
+        term.with(|state| (!state.run.workers.past.is_over(), state.run.workers.past.may_be_anywhere()))?;
+    if !may_be_anywhere {
+        return Ok(Showing::Present { is_for_good: true });
+    }
+    let stake = match contest {
+        Contest::Make(name) if has_past => Stake::Make(name),
+        Contest::Remove(name) if has_past => Stake::Remove(name),
+        _ => Stake::Lasting,
+    };
+    let is_for_good = stake == Stake::Lasting;
+    record(term, |_| vec![Record::Contending(stake)])?;
+    Ok(Showing::Present { is_for_good })
 }
 
 /// Why no checkpoint may be taken yet.
