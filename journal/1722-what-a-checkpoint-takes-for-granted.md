@@ -24,6 +24,7 @@ A source that is gone is no obstacle: nobody is misled, and staged inputs do van
 | Compare those whose names are in the program, its scripts or its arguments, but for a list of the session's own | Chosen |
 
 This is a guess that errs towards a refusal, which names the variable. It misses a name that is computed, or that only a library has.
+At first any occurrence counted, and a changed `CC` stopped every program, for the "GCC" in its comment section. So a name of up to three letters must stand alone.
 
 ## Written files
 

@@ -174,7 +174,7 @@ pub enum ToWorker {
 }
 
 /// How likely it is that a child's failure is due to a SIGTERM that comes at about that time.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Suspicion {
     /// Its status may as well be its answer. The checkpoint before is the safer one, if the job can go back to that.
     Slight,
@@ -182,6 +182,10 @@ pub enum Suspicion {
     Brief,
     /// No checkpoint may keep it.
     Strong,
+    /// The end of another program's socket. It is as a brief one, and counts too if only the job's command has the signal.
+    Closed,
+    /// The end of another program's pipe, or a child's death by SIGTERM. It is as a strong one, and counts then too.
+    Ended,
 }
 
 impl Suspicion {

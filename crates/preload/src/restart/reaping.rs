@@ -34,6 +34,8 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
         let is_last = !lockclock_sys::ancestry::has_children();
         let exposure = exposure.unwrap_or(Some(Suspicion::Slight));
         if let Some(suspicion) = termination::note_end(told(status), exposure, is_last) {
+            // Whoever has killed it may have signalled the job's command too, and no other process.
+            let suspicion = if told(status) == libc::SIGTERM { Suspicion::Ended } else { suspicion };
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
         if is_last {

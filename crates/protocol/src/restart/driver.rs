@@ -140,6 +140,12 @@ pub trait Driver {
         unreachable!("this driver's output is no file")
     }
 
+    /// Returns once it is too late for a SIGTERM to have caused an end, of a child or a pipe, that the checkpoint has.
+    /// If one comes before, that is an obstacle.
+    fn outwait_sigterm(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// Writes to this machine's disk, if the job has `--data`.
     fn keep(&self, entry: Entry) -> Result<(), String>;
 

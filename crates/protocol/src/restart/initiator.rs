@@ -506,7 +506,9 @@ impl<D: Driver> Initiator<'_, D> {
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
         match self.ask(Order::Store).await? {
             Ok(_) => Ok(Manifest { cost, workers, ..manifest }),
-            Err(what) if what == HAS_ENDED => Err(Failure::Obstacle(what)),
+            Err(what) if what == HAS_ENDED || what.ends_with(HAS_SEEN_SIGTERM) => {
+                Err(Failure::Obstacle(what))
+            }
             Err(what) => Err(self.term.stop(what).into()),
         }
     }
@@ -523,14 +525,15 @@ impl<D: Driver> Initiator<'_, D> {
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (dealt, cost) =
             (deal_pages(&reports, self.term.rules().job.copies), Cost { taken, ..Cost::default() });
-        let mut files = Lengths::new();
-        for (place, length) in reports.into_iter().flat_map(|it| it.files) {
-            // One machine may have looked before another had flushed its writes.
-            let known = files.entry(place).or_insert(length);
-            (known.bytes, known.is_own) = (known.bytes.max(length.bytes), known.is_own || length.is_own);
+        let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
+        for report in reports {
+            report.files.into_iter().for_each(|(place, it)| files.entry(place).or_insert(it).join(it));
+            premises.add(report.premises);
         }
+        premises.sources.retain(|place, _| !files.contains_key(place));
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
-        let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };
+        let manifest =
+            Manifest { id, savers, roster, input_read, files, premises, cost, ..Manifest::default() };
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
     }
 

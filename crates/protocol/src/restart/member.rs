@@ -334,7 +334,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         {
             self.await_share((self.attempt, index)).await?;
         }
-        Ok(())
+        self.term.outwait_sigterm()
     }
 
     /// Returns when this machine has all of a share, on its disk too.

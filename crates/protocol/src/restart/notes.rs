@@ -114,6 +114,8 @@ pub struct Report {
     pub room: u64,
     /// Those of the files that the job has written for which it answers.
     pub files: Lengths,
+    /// Likewise.
+    pub premises: super::Premises,
     /// As in [`State::unmade`](super::State::unmade).
     pub unmade: Vec<Attempt>,
     /// As in [`State::has_parted`](super::State::has_parted).
@@ -159,6 +161,8 @@ pub struct Manifest {
     pub input: Digest,
     /// The files that the job had written: with `--data` all, and otherwise those on machines' own disks.
     pub files: Lengths,
+    /// With `--data`: what a job that resumes must not have changed.
+    pub premises: super::Premises,
     /// In the last one, how the program ended.
     pub ending: Option<Ending>,
     /// If it ended badly in a job with `--data`: the checkpoint before, which is kept for `--resume`.

@@ -10,6 +10,7 @@ use super::{CheckpointId, Look, Question};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
@@ -32,6 +33,21 @@ pub struct Length {
     pub bytes: u64,
     /// The job has made the file or rewritten it, so it is no log that others add to.
     pub is_own: bool,
+    /// With `--data`: what it held.
+    pub version: Option<Version>,
+}
+
+impl Length {
+    /// Adds what another machine has found. One may have looked before the other had flushed its writes.
+    pub(super) fn join(&mut self, other: Self) {
+        let age = |it: &Self| it.version.map(|version| (version.length, version.modified));
+        self.version = match age(self).cmp(&age(&other)) {
+            Ordering::Less => other.version,
+            Ordering::Equal => self.version.filter(|own| other.version.is_some_and(|it| it.is_like(own))),
+            Ordering::Greater => self.version,
+        };
+        (self.bytes, self.is_own) = (self.bytes.max(other.bytes), self.is_own || other.is_own);
+    }
 }
 
 /// Those of some names.

@@ -335,6 +335,8 @@ impl Host for Machine {
             }
             if is_resumed && !is_trusted {
                 self.check_output(heritage)?;
+                files::premises::check(&self.term, heritage)?;
+                files::written::check_versions(&duty)?;
             }
             if !is_trusted {
                 let (me, job) = (self.term.me(), &self.term.warden.setting.job);
@@ -511,6 +513,11 @@ impl Host for Machine {
             (durable || it.disks.is_some()) && !outputs.iter().any(|output| output == it.path())
         });
         report.files = files::lengths(written.into_iter());
+        if durable {
+            let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
+            files::written::add_versions(&mut report.files, &heritage.manifest.files);
+            report.premises = files::premises::gather(term, &heritage, |place| is_own(&place));
+        }
         Ok(())
     }
 
@@ -523,9 +530,10 @@ impl Host for Machine {
         self.log_held_locks()?;
         let job = &self.term.warden.setting.job;
         // Every node has done a chore since the workers stopped, so it has told of its orphans.
-        if self.term.with(|state| state.has_seen_sigterm())? {
-            return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
-        }
+        self.term.with(|state| {
+            state.run.saved_failures = state.run.failures.clone();
+            state.check_sigterm()
+        })??;
         self.budget = Budget::new(job.copies);
         read_in_parts(&self.prepared()?, |(worker, pid, shared), part| {
             process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), part, earlier, &self.budget)

@@ -23,6 +23,8 @@ pub struct Run {
     pub nodes: NodeState,
     pub workers: WorkerState,
     pub failures: ChildFailures,
+    /// Those that the checkpoint has which is being taken.
+    pub saved_failures: ChildFailures,
     pub links: BTreeMap<u16, Sender<Note>>,
     /// To the thread that writes the undo log to `--data`, with the member from which each note has come.
     pub scribe: Option<Sender<(Peer, Note)>>,
@@ -34,24 +36,18 @@ pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 /// The same, where all that speaks against an end is its time. One loop signals all processes of a machine.
 const BRIEF_TIME: Duration = Duration::from_millis(250);
 
-/// When the program's children have last failed, since boot.
-#[derive(Default)]
+/// When the program has last seen each kind of end, of a child, a pipe or a socket, since boot.
+#[derive(Clone, Default)]
 pub struct ChildFailures {
-    slight: Option<Duration>,
-    brief: Option<Duration>,
-    strong: Option<Duration>,
+    last: BTreeMap<Suspicion, Duration>,
     /// The workers that ignore their children's ends, and had some at the last look.
     heedless: BTreeSet<u32>,
 }
 
 impl ChildFailures {
     pub fn note(&mut self, suspicion: Suspicion, time: Duration) {
-        let last = match suspicion {
-            Suspicion::Slight => &mut self.slight,
-            Suspicion::Brief => &mut self.brief,
-            Suspicion::Strong => &mut self.strong,
-        };
-        *last = Some(time).max(*last);
+        let last = self.last.entry(suspicion).or_default();
+        *last = time.max(*last);
     }
 
     /// Notes whether a worker that ignores its children's ends has any. Each such end counts as a failure.
@@ -63,13 +59,18 @@ impl ChildFailures {
         }
     }
 
-    /// Whether no checkpoint may be taken any more, since a SIGTERM that came at this time may have caused one.
-    pub fn spoil_checkpoints(&self, signalled: Duration, can_go_back: bool) -> bool {
-        let is_near = |last: Option<Duration>| last.is_some_and(|it| it + SIGNALLING_TIME > signalled);
-        !self.heedless.is_empty()
-            || is_near(self.strong)
-            || self.brief.is_some_and(|it| it + BRIEF_TIME > signalled)
-            || is_near(self.slight.max(self.brief)) && can_go_back
+    /// The time until which a SIGTERM may be the cause of one: a SIGTERM `on_this_machine`, or else to the command alone.
+    pub fn doubtful_until(&self, on_this_machine: bool, can_go_back: bool) -> Duration {
+        let end = |(suspicion, &time): (&Suspicion, &Duration)| match suspicion {
+            Suspicion::Slight | Suspicion::Brief | Suspicion::Strong if !on_this_machine => None,
+            Suspicion::Strong | Suspicion::Ended => Some(time + SIGNALLING_TIME),
+            _ if can_go_back => Some(time + SIGNALLING_TIME),
+            Suspicion::Brief | Suspicion::Closed => Some(time + BRIEF_TIME),
+            Suspicion::Slight => None,
+        };
+        let unseen =
+            (on_this_machine && !self.heedless.is_empty()).then(|| warden::since_boot() + SIGNALLING_TIME);
+        self.last.iter().filter_map(end).chain(unseen).max().unwrap_or_default()
     }
 }
 

@@ -17,7 +17,9 @@ use crate::launch::setting::Setting;
 use crate::terminal::say;
 use crate::units::show_time;
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules, Saved};
+use lockclock_protocol::restart::{
+    self, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved,
+};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
 use std::io;
@@ -67,10 +69,21 @@ impl State {
         self.signalled.or(self.asked_to_stop).is_some()
     }
 
-    /// Whether the program may have seen a child fail by that signal.
-    pub fn has_seen_sigterm(&self) -> bool {
-        let can_go_back = || self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none());
-        self.signalled.is_some_and(|time| self.run.failures.spoil_checkpoints(time, can_go_back()))
+    fn can_go_back(&self) -> bool {
+        self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none())
+    }
+
+    /// Fails if the checkpoint that is being taken has an end which that signal may have caused.
+    pub fn check_sigterm(&self) -> Result<(), Failure> {
+        let is_cause = |time: Option<Duration>, on_this_machine| {
+            time.is_some_and(|it| {
+                it < self.run.saved_failures.doubtful_until(on_this_machine, self.can_go_back())
+            })
+        };
+        if is_cause(self.signalled, true) || is_cause(self.asked_to_stop, false) {
+            return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
+        }
+        Ok(())
     }
 }
 
@@ -414,6 +427,20 @@ impl Driver for Term {
             tell(&Up::Rewrite(self.incarnation.number, rewrite));
             self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))
         })
+    }
+
+    fn outwait_sigterm(&self) -> Result<(), Failure> {
+        if self.warden.folder.is_none() {
+            return Ok(());
+        }
+        let end = self.with(|state| state.run.saved_failures.doubtful_until(true, state.can_go_back()))?;
+        let verdict = self.wait_for(end.saturating_sub(lockclock_sys::warden::since_boot()), |state| {
+            if state.logic.run.ending.is_some() && end > lockclock_sys::warden::since_boot() {
+                return Some(Err(Failure::Obstacle(restart::HAS_ENDED.into())));
+            }
+            Some(state.check_sigterm()).filter(Result::is_err)
+        })?;
+        verdict.unwrap_or(Ok(()))
     }
 
     fn commit(&self) -> Result<Result<(), String>, Over> {

@@ -174,8 +174,9 @@ fn conclude(number: u64, call: SystemCall, result: Result<usize, Errno>) {
 
 /// Makes a call, and tells the warden if it finds the end of another program's pipe or socket.
 fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
+    let unread_end = producers::suspicion_before(call);
     let result = call.make_raw();
-    if let Some(suspicion) = producers::suspicion(call, result) {
+    if let Some(suspicion) = unread_end.or_else(|| producers::suspicion(call, result)) {
         tell_warden(&FromWorker::ChildFailed(suspicion, warden::since_boot()));
     }
     result

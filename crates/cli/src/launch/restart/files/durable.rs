@@ -169,10 +169,10 @@ fn unescape(text: &[u8]) -> PathBuf {
 /// Those of these names that exist, with their lengths. Each comes with whether it is the job's own.
 pub fn lengths(places: impl Iterator<Item = (Place, bool)>) -> Lengths {
     let measure = |(place, is_own): (Place, bool)| match look(place.path()) {
-        Ok(Some(it)) if it.is_file() => Some((place, Length { bytes: it.len(), is_own })),
+        Ok(Some(it)) if it.is_file() => Some((place, Length { bytes: it.len(), is_own, version: None })),
         Ok(None) => None,
         // What is no file, or cannot be looked at, need only be there.
-        _ => Some((place, Length { bytes: 0, is_own: false })),
+        _ => Some((place, Length { bytes: 0, is_own: false, version: None })),
     };
     places.filter_map(measure).collect()
 }

@@ -16,6 +16,7 @@ pub mod looks;
 mod names;
 pub mod own;
 mod owners;
+pub mod premises;
 mod recorder;
 mod sight;
 mod survey;
@@ -25,6 +26,7 @@ mod uncopied;
 mod undoing;
 mod versions;
 mod workplaces;
+pub mod written;
 
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_written, verify};

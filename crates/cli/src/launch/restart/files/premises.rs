@@ -7,10 +7,11 @@ use super::TRUST_VARIABLE;
 use super::own::Own;
 use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
 use crate::launch::nodes::environment;
+use crate::launch::restart::state::Term;
 use crate::launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
-use lockclock_protocol::restart::{Heritage, Peer, Place, Premises, Reading, Record, Version};
+use lockclock_protocol::restart::{Driver, Heritage, Peer, Place, Premises, Reading, Record, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -24,9 +25,43 @@ const OF_THE_SESSION: &str = "_ PATH LD_* HOME USER LOGNAME MAIL SHELL SHLVL PWD
 /// But these say which task of an array the job is.
 const OF_THE_TASK: [&str; 5] =
     ["SLURM_ARRAY_TASK_ID", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "LSB_JOBINDEX", "SGE_TASK_ID"];
+/// The most letters of a name that is likely to be part of some word by chance.
+const SHORT_NAME: usize = 3;
+
+/// This member's part of the next checkpoint's: what it has seen read since the last, and what it `answers_for` of that one's.
+pub fn gather(
+    term: &Term,
+    Heritage { manifest, undo }: &Heritage,
+    answers_for: impl Fn(&Place) -> bool,
+) -> Premises {
+    let (setting, earlier, mut premises) = (&term.warden.setting, &manifest.premises, Premises::default());
+    if setting.variable(TRUST_VARIABLE).is_none() {
+        premises.sources = earlier.sources.clone();
+        premises.sources.retain(|place, _| answers_for(place));
+        add_sources(&mut premises, readings(undo.outstanding()), setting);
+    }
+    if term.place() == 0 {
+        premises.variables = variables(setting);
+    }
+    premises
+}
+
+/// For a job that is resumed: fails if what this member can see of them has changed.
+pub fn check(term: &Term, heritage: &Heritage) -> Result<(), String> {
+    check_sources(heritage, term.me(), &term.incarnation.members)?;
+    // At the job's start there is no old value.
+    if term.place() == 0 && heritage.manifest.roster.is_some() {
+        check_variables(&heritage.manifest.premises, &term.warden.setting)?;
+    }
+    Ok(())
+}
+
+fn readings<'a>(records: impl Iterator<Item = &'a Record>) -> impl Iterator<Item = &'a Reading> {
+    records.filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
+}
 
 /// Those of this command that may be the program's parameters.
-pub fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
+fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
     let may_count = |name: &str| {
         let matches = |it: &str| it.strip_suffix('*').map_or(it == name, |start| name.starts_with(start));
         OF_THE_TASK.contains(&name) || !OF_THE_SESSION.split(' ').any(matches)
@@ -35,23 +70,20 @@ pub fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
     all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
 }
 
-/// The sources among the files that have been read since the last checkpoint.
-pub fn new_sources<'a>(readings: impl Iterator<Item = &'a Reading>, setting: &Setting) -> Premises {
+fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, setting: &Setting) {
     let named = super::paths_in(setting.program[1..].iter().cloned());
     let named = BTreeSet::from_iter(named.iter().flat_map(fs::canonicalize));
-    let mut premises = Premises::default();
     for Reading { place, target, version, .. } in readings {
         let at = |path: &Path| Place { disks: place.disks, path: path.into() };
         let target = Path::new(target);
         if named.contains(target) || is_own_module(target) {
-            premises.add_source(at(place.path()), *version);
+            premises.add_source(at(target), *version);
         } else if let Some(module) = module_of(target).filter(|it| is_own_module(it))
             && let Some(version) = version_of(&module)
         {
             premises.add_source(at(&module), version);
         }
     }
-    premises
 }
 
 /// Installed modules are like the system's libraries, of which each machine has its own.
@@ -77,14 +109,14 @@ fn differs(path: &Path, then: &Version) -> io::Result<bool> {
 }
 
 /// Fails if a source has changed that is on this member's disks, or on those of no member.
-pub fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Peer]) -> Result<(), String> {
+fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Peer]) -> Result<(), String> {
     let own = Own::of(undo);
     // What the job has read or changed since the checkpoint is judged by the log.
-    let read = undo.records().filter_map(|it| if let Record::Read(it) = it { Some(&it.place) } else { None });
-    let read = BTreeSet::from_iter(read);
+    let read = BTreeSet::from_iter(readings(undo.records()).map(|it| &it.target));
     for (place, version) in &manifest.premises.sources {
         let is_others = |disks| disks != me.disks && members.iter().any(|it| it.disks == disks);
-        let is_excused = place.disks.is_some_and(is_others) || read.contains(place) || own.has_name(place.path());
+        let is_excused =
+            place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_name(place.path());
         // One that is gone or closed, as a staged input may be, asks no other question.
         if !is_excused && differs(place.path(), version).unwrap_or(false) {
             return Err(format!(
@@ -98,7 +130,7 @@ pub fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: 
 }
 
 /// Fails if this command has another value for a variable that the program names.
-pub fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
+fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
     let now = variables(setting);
     let changed = now.keys().chain(then.variables.keys()).filter(|&it| now.get(it) != then.variables.get(it));
     let changed = Vec::from_iter(changed);
@@ -110,7 +142,7 @@ pub fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String>
     let texts = program.iter().map(PathBuf::as_path).chain(scripts).flat_map(fs::read);
     // The text of `python -c` is an argument.
     for text in texts.chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())) {
-        if let Some(name) = changed.iter().find(|it| memchr::memmem::find(&text, it.as_bytes()).is_some()) {
+        if let Some(name) = changed.iter().find(|it| names(&text, it.as_bytes())) {
             return Err(format!(
                 "the variable {} is not as it was, and the job would go on with the old value; give it that, or remove \
                  --data to start anew, or set {TRUST_VARIABLE}=1",
@@ -119,4 +151,26 @@ pub fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String>
         }
     }
     Ok(())
+}
+
+/// A linker may make a string the end of another, and Fortran's follow each other with no gap. But a name as short as `CC`
+/// is part of too many words, so that must stand alone.
+fn names(text: &[u8], name: &[u8]) -> bool {
+    let stands_alone = |at: usize| {
+        text[..at].last().is_some_and(|it| b"\0\"'${".contains(it))
+            && text.get(at + name.len()).is_none_or(|it| !it.is_ascii_alphanumeric() && *it != b'_')
+    };
+    memchr::memmem::find_iter(text, name).any(|at| name.len() > SHORT_NAME || stands_alone(at))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_name_counts_only_where_it_stands_alone() {
+        let text = b"GCC: 12\0NZ\0SNAPSHOT\0environ['NX'] $DT \"NYQUIST\"";
+        let found = ["CC", "NZ", "SHOT", "NX", "DT", "NY"].map(|name| names(text, name.as_bytes()));
+        assert_eq!(found, [false, true, true, true, true, false]);
+    }
 }

@@ -270,7 +270,7 @@ mod tests {
         let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
         let place = |disks| Place { disks: Some(disks), path: "/shared/log".into() };
         let mut heritage = Heritage::default();
-        heritage.manifest.files.insert(place(0), Length { bytes: 6, is_own: true });
+        heritage.manifest.files.insert(place(0), Length { bytes: 6, is_own: true, version: None });
         heritage
             .undo
             .add(CheckpointId::default(), vec![Record::Name(place(1), Was::File(6, Traits::default()))]);

@@ -30,9 +30,9 @@ fn may_differ(path: &Path, then: &Version) -> io::Result<bool> {
 }
 
 /// Fails if one has been changed in place, unless the log says that the job or a child may have done so.
-pub fn check_versions(duty: &Duty, is_unwatched: impl Fn(&Place) -> bool) -> Result<(), String> {
+pub fn check_versions(duty: &Duty) -> Result<(), String> {
     let logged = duty.earliest();
-    let is_doubtful = |place: &Place| is_unwatched(place) && !logged.contains_key(place.path());
+    let is_doubtful = |place: &Place| !logged.contains_key(place.path());
     for (place, length) in duty.written.iter().filter(|it| is_doubtful(it.0) && !duty.has_spawned()) {
         // `check_written` has dealt with what is missing, is shorter, or cannot be looked at.
         if length.version.is_some_and(|then| may_differ(place.path(), &then).unwrap_or(false)) {
