@@ -78,7 +78,11 @@ pub enum FromWorker {
     Hello,
     /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
-    /// The same for a call that fails if another program takes or frees the name first, or has the lock.
+    /// The same for a change to one file, whose outcome it will tell.
+    Write(Change, Writer),
+    /// Not answered: that thread's call is over. If it went by a descriptor, this is how it has left the file.
+    Wrote(i32, Option<Outcome>),
+    /// The same as [`Self::Change`] for a call that fails if another program takes or frees the name first, or has the lock.
     Attempt {
         /// Tells it from the worker's others.
         number: u64,
@@ -250,6 +254,14 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether it can set the time of a file that keeps its name, and so is to be told of as a [`FromWorker::Write`].
+    pub fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Bytes(..) | Self::Append(..) | Self::Mode(_) | Self::Removal(Name { follows: true, .. })
+        )
+    }
+
     /// Whether it is to be told of as a [`FromWorker::Attempt`].
     pub fn is_contestable(&self) -> bool {
         match self {
@@ -257,6 +269,30 @@ impl Change {
             other => matches!(other, Self::Move(..) | Self::Lock(..)),
         }
     }
+}
+
+/// Who is about to change a file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Writer {
+    /// The id of the thread.
+    pub thread: i32,
+    /// Where it has the new bytes, if they lie in one piece.
+    pub address: Option<u64>,
+    /// Whether its process has ever asked for a lock on a file.
+    pub may_have_locks: bool,
+}
+
+/// A file just after a call has changed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    /// In bytes.
+    pub length: u64,
+    /// When it was last modified.
+    pub modified: SystemTime,
+    /// When its inode last changed.
+    pub changed: SystemTime,
+    /// Whether the call may have written elsewhere than was announced, since another thread had moved the descriptor's offset.
+    pub has_strayed: bool,
 }
 
 /// A call that looks for a name, measures a file or lists a directory.
