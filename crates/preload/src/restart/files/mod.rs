@@ -13,14 +13,15 @@ mod stakes;
 mod writes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
-pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
+pub use stakes::tell_of_waits;
 
 use super::{
     close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
+use crate::base::signalfd;
 use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use changes::{
@@ -47,19 +48,34 @@ impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
         let make = |call: Self| {
-            stakes::before_making(call);
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
+            stakes::after_making(call, result);
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
+        let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
         if is_walk(self) { folders::follow(self, make) } else { make(self) }
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call)
+    needs_care(call) || is_walk(call) || looks::concerns(call) || signalfd::concerns(call)
+}
+
+/// To be told of each system call.
+pub fn before_call(call: SystemCall) {
+    if is_active() && !runtime::inside() && !is_child() {
+        looks::before_call(call);
+        stakes::before_call(call);
+    }
+}
+
+/// To be called as the worker prepares for a checkpoint or leaves the job.
+pub fn before_checkpoint() {
+    looks::before_checkpoint();
+    stakes::before_checkpoint();
 }
 
 fn is_walk(call: SystemCall) -> bool {
