@@ -2,7 +2,7 @@
 
 use super::links::MAX_LINKS;
 use super::sight;
-use lockclock_sys::warden::{Name, is_systems};
+use lockclock_sys::warden::{LOCAL_KINDS, Name, is_systems};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -24,15 +24,21 @@ pub fn is_shared(path: &Path) -> bool {
     kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind))
 }
 
-/// Whether it is on a kind that only this kernel uses: ext4, XFS, Btrfs, ZFS, tmpfs or overlayfs.
+/// Whether it is on a kind that only this kernel uses.
 pub fn is_local(path: &Path) -> bool {
-    const KINDS: [i64; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
-    kind_of(path).is_some_and(|kind| KINDS.contains(&kind))
+    kind_of(path).is_some_and(|kind| LOCAL_KINDS.contains(&kind))
 }
 
 /// Whether it is on a kind that is known to keep modes, times and inodes as POSIX says: those, NFS, Lustre, GPFS, Ceph or BeeGFS.
 pub fn is_posix(path: &Path) -> bool {
     is_local(path) || kind_of(path).is_some_and(|kind| SHARED_KINDS[..5].contains(&kind))
+}
+
+/// Whether it is on a kind that keeps writes in a machine's cache, and takes them whenever they come: NFS, SMB or FUSE. The servers of
+/// the others turn away a machine that they have given up.
+pub fn takes_late_writes(path: &Path) -> bool {
+    kind_of(path)
+        .is_some_and(|kind| [0x6969, 0xff53_4d42, 0xfe53_4d42, libc::FUSE_SUPER_MAGIC].contains(&kind))
 }
 
 /// The kind of the file system that it is on.
