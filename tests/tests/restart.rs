@@ -574,7 +574,8 @@ fn nor_is_an_inherited_pipe_read_again_by_a_job_that_is_resumed() {
         let stop = || {
             let job = start("");
             job.eventually("it to read", || job.stderr().contains("awaiting").then_some(()));
-            // Only the command gets it, so the pipe's end is not put down to it.
+            // Any sooner, and the signal could be what has ended the pipe.
+            std::thread::sleep(std::time::Duration::from_secs(2));
             signal(job.pid(), Signal::TERM);
             job.finish()
         };
