@@ -26,7 +26,7 @@ The first version compared times of modification, and stopped a job whose one th
 **New files.** A new file stays, empty, if another program has it locked or open for writing. That is the native run in which the other came first. Keeping every such file and hiding it was rejected: each call that names it, and each listing, would have to lie, for jobs that are alone too.
 On a machine's own disk a refused lease tells of every user's descriptors. A file server tells only of locks.
 
-**An undoing that is begun again** has set times itself. So the log says that it has begun, in a step of its own, and the next attempt does not ask again.
+**An undoing that is begun again** has set times itself. So the log says that it has begun, in a step of its own, and the next attempt does not ask again. The last look comes just before that step: a refusal after it would let `--resume` erase what had been refused.
 
 **Cost.** One more `fstat` and one message to the warden for each write. A round of all wardens, and with `--data` a sync, at each burst's beginning and end, and each time that a flood has grown fivefold or by 64 MB. Under a lock, one for each of the first 32 writes in a row.
 Jobs that share one large file used to go back if their parts were 64 KB apart and within its old length. They now stop, if the other has written since the job first did in that interval.

@@ -229,6 +229,11 @@ pub trait Host {
         Ok(())
     }
 
+    /// Fails if another program has come to use those files since they were verified. The checkpoint may have taken long to copy.
+    fn confirm(&self, _heritage: &Heritage) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// Puts back those of the files that fall to this machine, and with `--data` syncs them.
     ///
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.

@@ -144,7 +144,8 @@ impl<D: Driver> Initiator<'_, D> {
         self.ask(Order::Recover).await?.map_err(stop)?;
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
-                // No file is changed until every member has all else that it needs.
+                // No later attempt looks for other programs' writes once the log has this, so no refusal may follow it.
+                self.ask(Order::Confirm).await?.map_err(stop)?;
                 term.log(incarnation.attempt(0), vec![Record::Undoing]).await?;
                 let reports = self.ask(Order::Undo).await?.map_err(stop)?;
                 let mut records = vec![Record::PutBack];

@@ -50,6 +50,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Inspect => self.inspect(&mut report).await,
             Order::Verify(unmade) => self.verify(&unmade).await,
             Order::Recover => self.recover().await,
+            Order::Confirm => self.host.confirm(&self.heritage(Heritage::clone).await?),
             Order::Undo => self.host.undo(&self.heritage(Heritage::clone).await?, &mut report).await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,

@@ -65,7 +65,9 @@ pub enum Order {
     Verify(Vec<Attempt>),
     /// Get what you must hold of the checkpoint.
     Recover,
-    /// Put your files back.
+    /// See that no other program has changed or opened your files meanwhile.
+    Confirm,
+    /// Put them back.
     Undo,
     /// Start your nodes, and load the checkpoint's pages.
     Launch,

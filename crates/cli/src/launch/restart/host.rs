@@ -299,10 +299,13 @@ impl Machine {
         Ok(taker.join().expect("a panic aborts")?)
     }
 
-    /// Whether the user vouches for the files that a stopped job has written, which may have been copied since.
-    fn trusts_written(&self, heritage: &Heritage) -> bool {
-        heritage.manifest.id.founder != self.term.incarnation.founder.boot
-            && self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some()
+    /// As [`files::check_others`], unless the user vouches for the files of a stopped job, which may have been copied since.
+    fn check_others(&self, duty: &Duty, heritage: &Heritage) -> Result<(), String> {
+        let is_resumed = heritage.manifest.id.founder != self.term.incarnation.founder.boot;
+        if is_resumed && self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some() {
+            return Ok(());
+        }
+        files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)
     }
 
     fn is_own_process(&self) -> impl Fn(u32) -> bool + use<> {
@@ -401,13 +404,7 @@ impl Host for Machine {
                 }
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
-            if !self.trusts_written(heritage) {
-                files::check_others(
-                    &duty,
-                    &Users::new(&heritage.undo, &self.is_own_process()),
-                    &self.guards,
-                )?;
-            }
+            self.check_others(&duty, heritage)?;
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
         };
         self.duty = verify().map_err(Failure::Obstacle)?;
@@ -439,6 +436,11 @@ impl Host for Machine {
         checked.map_err(|what| Failure::Obstacle(format!("{what} on {}", self.term.host(self.term.me()))))
     }
 
+    fn confirm(&self, heritage: &Heritage) -> Result<(), Failure> {
+        files::caches::renew(self.duty.paths());
+        self.check_others(&self.duty, heritage).map_err(Failure::Obstacle)
+    }
+
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure> {
         self.survey = None;
         let (term, duty) = (&self.term, std::mem::take(&mut self.duty));
@@ -447,11 +449,6 @@ impl Host for Machine {
         let was_there = aside.path().exists();
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
         let users = Users::new(&heritage.undo, &is_own);
-        // The checkpoint may have taken long to copy.
-        files::caches::renew(duty.paths());
-        if !self.trusts_written(heritage) {
-            files::check_others(&duty, &users, &guards).map_err(Failure::Obstacle)?;
-        }
         let undoing = Undoing::new(&duty, &users, &aside);
         // The log may have the only copy of some files, and would end with the job.
         self.outlast("some files may be neither as they were nor as the program has left them", || {
