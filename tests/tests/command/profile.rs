@@ -52,7 +52,7 @@ fn a_critical_in_an_inner_loop() {
 fn main_reading_a_whole_array_in_each_step() {
     assert_found(
         "scan",
-        "--link 2ms,30M --on-failure restart",
+        "--link 2ms,30M --on-failure restart --checkpoint-every 1h",
         "main alone goes through the allocation at scan.c:7",
     );
 }
