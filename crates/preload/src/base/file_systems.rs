@@ -56,6 +56,11 @@ pub fn is_coherent(device: u64, ask: impl FnOnce() -> Result<StatFs, Errno>) -> 
     major(device) != 0 || known().or_else(learn) == Some(true)
 }
 
+/// The same question, if it has been answered before.
+pub fn is_known_incoherent(device: u64) -> bool {
+    DEVICES.with(|all| all.get(&device) == Some(&(clock::moves(), false)))
+}
+
 pub fn has_met_incoherent() -> bool {
     DEVICES.with(|all| all.values().any(|&(_, is_coherent)| !is_coherent))
 }

@@ -16,6 +16,7 @@
 
 mod caches;
 mod calls;
+mod devices;
 mod holder;
 mod manager;
 mod messages;
@@ -24,7 +25,7 @@ mod post;
 
 pub use messages::Want;
 
-use crate::base::context::{ACTIVE, MAIN, in_program, is_alone, is_child, me};
+use crate::base::context::{ACTIVE, MAIN, in_program, is_alone, is_child, is_deputy, me};
 use crate::base::file_systems;
 use crate::base::signature::Name;
 use crate::base::system_call::SystemCall;
@@ -93,6 +94,10 @@ pub fn make(call: SystemCall, make: impl FnOnce(SystemCall) -> Result<usize, Err
         flush_other_machines();
         return make(call);
     }
+    // The loader has seen the real numbers of the libraries that the program began with.
+    let is_shown = call.deed() == Deed::Examine && (!runtime::inside() || is_deputy());
+    let make =
+        |call| make(call).inspect(|_| _ = is_shown.then(|| privately(move || devices::renumber(call))));
     let (outcome, sequel) = undisturbed(|| {
         let (used, sequel) = privately(move || calls::prepare(call));
         (if used.is_some() { Ok(make(call)) } else { Err(make) }, sequel)
