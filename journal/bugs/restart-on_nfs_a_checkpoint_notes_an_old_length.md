@@ -4,4 +4,4 @@
 - **Showed as** a job that could not go back: "it is not as long as it was".
 - **Cause.** A thread had the file open while another machine made it longer.
 - **Fix.** Before a worker is saved, it renews each open file whose token it lacks.
-- **Test.** `tests/known_bugs/restart/2_on_nfs_threads_share_open_files_across_going_back`, which showed this every time, and now and then shows another bug.
+- **Test.** `tests/privileged/restart/2_on_nfs_threads_share_open_files_across_going_back`.
