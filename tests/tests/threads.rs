@@ -417,6 +417,7 @@ fn what_cannot_be_done_in_the_owners_process_stops_the_job() {
         program.is_stopped(misuse, "belongs to thread 1");
     }
     program.is_stopped("semaphore", "named semaphore");
+    program.is_stopped("fork-semaphore", "unlinked semaphore");
     program.is_stopped("segment", "System V segment");
 }
 

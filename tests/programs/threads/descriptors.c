@@ -67,6 +67,7 @@ static void *misuse(void *how) {
     if (!strcmp(how, "fork")) fork() ? wait(NULL) : (dup2(ends[1], 1), execl("/bin/true", "true", NULL));
     if (!strcmp(how, "fork-pipe")) fork() ? wait(NULL) : (dup2(owned_pipe[1], 1), execl("/bin/true", "true", NULL));
     if (!strcmp(how, "semaphore")) sem_wait(named);
+    if (!strcmp(how, "fork-semaphore")) fork() ? wait(NULL) : (sem_post(named), execl("/bin/true", "true", NULL));
     if (!strcmp(how, "segment")) segment[0] = 1;
     return NULL;
 }

@@ -5,7 +5,7 @@
 //! can get it. So it is then replaced by an unnamed one in the shared heap, to which its address leads from every thread.
 //!
 //! Why it is safe. The kernel grants a lease for writing only on a file that nobody else has open or mapped. A later child loses its
-//! semaphores at `exec`. No address of a named semaphore is used twice.
+//! semaphores at `exec`, and the job stops if it uses one before. No address of a named semaphore is used twice.
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ProcessWide, in_program, is_child};
@@ -39,9 +39,26 @@ fn index_of(address: usize) -> Option<usize> {
         .then(|| (address - ATTACHMENTS.start) / ALIGNMENT)
 }
 
-/// The object that the program means by this one.
+/// The object that the program means by this one, and is about to use.
 #[inline]
 pub(super) fn resolve<T>(object: *mut T) -> *mut T {
+    let meant = replacement_of(object);
+    if meant != object && is_child() {
+        refuse_child();
+    }
+    meant
+}
+
+/// A child of `fork` has only a copy of the replacement, so its parent would miss what it did. Its trap stops the job at any call that waits.
+#[cold]
+fn refuse_child() -> ! {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::syscall(libc::SYS_sched_yield) };
+    unreachable!("a child's calls are trapped")
+}
+
+#[inline]
+fn replacement_of<T>(object: *mut T) -> *mut T {
     match index_of(object.addr()).map(|index| REPLACEMENTS.glance_at(|all| all[index])) {
         None | Some(0) => object,
         Some(replacement) => replacement as *mut T,
@@ -119,7 +136,7 @@ fn unlink(name: &CStr, unlink: impl FnOnce() -> c_int) -> c_int {
 interposers! {
     fn [sem_unlink](name: *const c_char) -> c_int as real where in_program() => unlink(CStr::from_ptr(name), || real(name));
     fn [sem_close](semaphore: *mut sem_t) -> c_int as real => {
-        if resolve(semaphore) != semaphore {
+        if replacement_of(semaphore) != semaphore {
             return 0;
         } else if in_program() {
             let address = semaphore.addr();

@@ -370,7 +370,7 @@ pub fn watch(call: SystemCall) -> Emulated {
 /// Stops the job for a `fork` that is not followed by `exec`.
 pub fn refuse_fork() -> ! {
     stop(format_args!(
-        "called fork without exec, or its child waited for something first. A child process cannot share the \
-         program's memory; use a thread, or posix_spawn"
+        "called fork without exec, or its child waited for something first, or used an unlinked semaphore. A child \
+         process cannot share the program's memory; use a thread, or posix_spawn"
     ))
 }
