@@ -40,8 +40,7 @@ pub(super) fn note_socket() {
 
 /// Whether the call may read or close one.
 pub(super) fn concerns(call: SystemCall) -> bool {
-    [libc::SYS_read, libc::SYS_readv, libc::SYS_recvfrom, libc::SYS_recvmsg, libc::SYS_close]
-        .contains(&call.number)
+    (call.taken_from().is_some() || call.number == libc::SYS_close)
         && termination::adjourns()
         && (HAS_OPENED.get() || inherited::has_extras())
 }
@@ -59,10 +58,10 @@ pub(super) fn suspicion_before(call: SystemCall) -> Option<Suspicion> {
 
 /// What the warden must hear, if a read has found the end of one.
 pub(super) fn suspicion(call: SystemCall, result: Result<usize, Errno>) -> Option<Suspicion> {
-    if !matches!(result, Ok(0) | Err(Errno::CONNRESET)) || call.number == libc::SYS_close || !concerns(call) {
+    if !matches!(result, Ok(0) | Err(Errno::CONNRESET)) || !concerns(call) {
         return None;
     }
-    let file = call.arguments[0] as RawFd;
+    let file = call.taken_from()?;
     runtime::privately(|| {
         let status = fstat(borrow(file)).ok()?;
         match FileType::from_raw_mode(status.st_mode) {
