@@ -5,6 +5,6 @@ static void save(int signal) { cue("saved"), _exit(42); }
 
 int main(void) {
     signal(SIGTERM, save);
-    fputs("at work\n", stderr);
+    cue("busy");
     for (;;) puts("a line of output");
 }
