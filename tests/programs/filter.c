@@ -48,6 +48,18 @@ int main(int count, char **arguments) {
         print_traces(1200);
         rest();
         return pwrite(1, "x", 1, 3000000) != 1;
+    } else if (!strcmp(way, "shorter")) {
+        print_traces(2), fflush(stdout);
+        while (access("shown", F_OK) && !access("hold", F_OK)) usleep(10000);
+        rewind(stdout);
+        if (ftruncate(1, 0)) return 1;
+        puts("best"), rest(), puts("end");
+    } else if (!strcmp(way, "gaps")) {
+        if (pwrite(1, "last", 4, 12000000) != 4) return 1;
+        rest();
+        fseek(stdout, 0, SEEK_END), print_traces(1000), fflush(stdout);
+        for (long at = 0; at < 22000000; at += 1000000)
+            if (pwrite(1, "x", 1, at) != 1) return 1;
     } else if (!strcmp(way, "records")) {
         memset(line, arguments[2][0], 10000), line[10000] = '\n';
         for (int turn = 0; turn < 1000; turn++)

@@ -87,15 +87,33 @@ fn start_resting(sandbox: &Sandbox, options: &str, way: &str, length: u64) -> Ru
     job
 }
 
-#[test]
-fn the_file_is_that_of_one_run_though_mains_node_dies() {
-    let sandbox = with_filter();
-    let job = start_resting(&sandbox, "", "header", 9_000_016);
-    signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
+fn assert_outlives_mains_node(sandbox: &Sandbox, job: Running) {
+    signal(node_pid(&await_workers(sandbox, 1), 0), Signal::KILL);
     job.eventually("a restart", || job.stderr().contains("going back to checkpoint").then_some(()));
     fs::remove_file(sandbox.path("hold")).unwrap();
     job.finish().success();
     sandbox.shell("cmp native out").finish().success();
+}
+
+#[test]
+fn the_file_is_that_of_one_run_though_mains_node_dies() {
+    let sandbox = with_filter();
+    assert_outlives_mains_node(&sandbox, start_resting(&sandbox, "", "header", 9_000_016));
+}
+
+#[test]
+fn though_it_had_gaps_at_the_checkpoint() {
+    let sandbox = with_filter();
+    assert_outlives_mains_node(&sandbox, start_resting(&sandbox, "", "gaps", 12_000_004));
+}
+
+#[test]
+fn though_the_program_had_shortened_it() {
+    let sandbox = with_filter();
+    let job = start_resting(&sandbox, "", "shorter", 20_000);
+    fs::write(sandbox.path("shown"), "").unwrap();
+    job.eventually("a later checkpoint", || fs::read(sandbox.path("out")).unwrap().starts_with(b"best\n").then_some(()));
+    assert_outlives_mains_node(&sandbox, job);
 }
 
 #[test]
@@ -106,6 +124,22 @@ fn or_the_job_is_stopped_and_resumed() {
     assert_eq!(job.finish().status.code(), Some(143));
     let resume = format!("./lockclock run {RESTART} --data data --resume -- ./filter header >> out");
     sandbox.shell(&format!("rm hold; {resume}; cmp native out")).finish().success();
+}
+
+/// A script may print something of its own first, and Slurm opens for appending what it has emptied.
+#[test]
+fn but_not_into_a_file_that_has_lost_its_output() {
+    let sandbox = with_filter();
+    let job = start_resting(&sandbox, "--data data", "plain", 1_000_000);
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    sandbox.shell("cp out kept; rm hold").finish().success();
+    let resume = format!("./lockclock run {RESTART} --data data --resume -- ./filter plain >> out");
+    for damage in [": > out", "date > out", "head -c -1 kept > out", "seq 200000 > out"] {
+        let finished = sandbox.shell(&format!("{damage}; {resume}")).finish();
+        assert!(finished.status.code() == Some(70) && finished.stderr.contains("emptied"), "{damage}: {finished:?}");
+    }
+    sandbox.shell(&format!("cp kept out; echo again >> out; {resume}; grep -v again out | cmp native")).finish().success();
 }
 
 #[test]

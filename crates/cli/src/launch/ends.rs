@@ -19,11 +19,12 @@ pub struct Ends {
     pub is_typed: bool,
     /// The names of what takes its output and its errors.
     outputs: Vec<OsString>,
-    /// The name of the file that takes its output, if it is one. That may be by way of an `srun` on its machine.
-    pub output_file: Option<OsString>,
+    /// The name of the file that takes its output, if it is one, and its length at the command's start. That may be by way of
+    /// an `srun` on its machine.
+    pub output_file: Option<(OsString, u64)>,
     /// How its own output is, if that is a file. One that takes errors too is a log, since those wait for no checkpoint.
     pub output_shape: Option<Shape>,
-    /// That file was empty and not open for appending, as the shell's `>` leaves it.
+    /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
     pub is_terminal: bool,
@@ -43,23 +44,29 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
-        let is_piped = kind.is_ok_and(|it| it.is_fifo() || it.is_socket());
-        let step = super::slurm::Step::current().filter(|it| it.machine == 0 && is_piped && adjourns);
-        let printer = step.and_then(|it| it.local_printer()).map_or("self".into(), |pid| pid.to_string());
-        let (output_file, is_emptied) = output_file_of(&printer).unzip();
+        let step = super::slurm::Step::current();
+        // `srun --unbuffered` gives each task a terminal, which is nobody's controlling one, wherever the output leads.
+        let is_terminal =
+            io::stdout().is_terminal() && (step.is_none() || rustix::termios::tcgetsid(io::stdout()).is_ok());
+        let is_piped = kind.is_ok_and(|it| it.is_fifo() || it.is_socket())
+            || io::stdout().is_terminal() && !is_terminal;
+        let is_slurms = is_piped && step.is_some();
+        let step = step.filter(|it| it.machine == 0 && is_piped && adjourns);
+        let printer = step.and_then(|it| it.local_printer());
+        let (output_file, appends) = output_file_of(&printer.map_or("self".into(), |pid| pid.to_string())).unzip();
         let mut output_shape = Shape::own();
         output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
         Self {
             output_file,
             output_shape,
-            is_emptied: is_emptied == Some(true),
+            is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),
             is_typed: io::stdin().is_terminal(),
             outputs,
-            is_terminal: io::stdout().is_terminal(),
+            is_terminal,
             is_relayed: is_piped && adjourns && super::slurm::is_step_of_batch_job(),
-            is_slurms: is_piped && super::slurm::Step::current().is_some(),
+            is_slurms,
         }
     }
 
@@ -68,15 +75,15 @@ impl Ends {
     }
 }
 
-/// The name of the file that takes the output of a process in /proc, and whether that is as the shell's `>` leaves it.
-fn output_file_of(process: &str) -> Option<(OsString, bool)> {
+/// The name and length of the file that takes the output of a process in /proc, and whether it is open for appending.
+fn output_file_of(process: &str) -> Option<((OsString, u64), bool)> {
     let link = format!("/proc/{process}/fd/1");
     let file = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
     let details = fs::read_to_string(format!("/proc/{process}/fdinfo/1")).ok()?;
     let flags =
         details.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())?;
     let appends = flags & rustix::fs::OFlags::APPEND.bits() != 0;
-    Some((fs::read_link(link).ok()?.into(), file.len() == 0 && !appends))
+    Some(((fs::read_link(link).ok()?.into(), file.len()), appends))
 }
 
 /// The file from which a command's standard input is redirected.

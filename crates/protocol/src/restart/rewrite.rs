@@ -12,6 +12,10 @@ pub struct Rewrite {
     pub patches: Vec<(u64, ByteBuf)>,
     /// At the program's end: the length that it has left the file with.
     pub final_length: Option<u64>,
+    /// For a job that goes back: the offsets of the pieces that the program may still overwrite.
+    pub kept: Vec<u64>,
+    /// And whether it has sought, so that more of them are kept.
+    pub has_sought: bool,
 }
 
 impl Rewrite {

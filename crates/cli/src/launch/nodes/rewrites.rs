@@ -13,7 +13,7 @@ pub fn in_pieces(rewrites: &[Rewrite]) -> impl Iterator<Item = Rewrite> {
     let patches = rewrites.iter().flat_map(|it| &it.patches).map(|it| vec![it.clone()]);
     patches
         .chain([Vec::new()])
-        .map(move |patches| Rewrite { extent, patches, final_length })
+        .map(move |patches| Rewrite { extent, patches, final_length, ..Rewrite::default() })
         .filter(Rewrite::is_needed)
 }
 

@@ -5,6 +5,7 @@
 //!
 //! Why it is safe. At each checkpoint and at the end, every piece is either compared with its copy, or is a hole. One that has been
 //! freed and is no hole stops the job. The program locks the spool before it seeks, and pieces are freed under that lock.
+//! A restored spool says neither how far it had been shown nor which holes were kept, so each checkpoint records that in a [`Rewrite`].
 
 use super::output::Stream;
 use super::sink::Sink;
@@ -13,7 +14,7 @@ use lockclock_node::seal::random;
 use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::spool::{MAX_KEPT_BYTES, NAME, extents, path_of};
 use rustix::fs::{FallocateFlags, FlockOperation, MemfdFlags, OFlags, fallocate, flock, memfd_create};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
@@ -54,9 +55,11 @@ struct Mirror {
     shown: u64,
     /// The pieces that are kept, by their offsets, as the output's file is known to get them.
     copies: BTreeMap<u64, Vec<u8>>,
-    /// The changes that have been found and not passed on, and whether there have ever been any.
+    /// The program has locked the spool, or the one that this stands for.
+    has_sought: bool,
+    /// The changes that have been found and not passed on, and whether any [`Rewrite`] has been.
     found: Rewrite,
-    has_changed: bool,
+    has_reported: bool,
 }
 
 impl Spool {
@@ -77,7 +80,8 @@ impl Spool {
             shown: length,
             copies: BTreeMap::new(),
             found: Rewrite::default(),
-            has_changed: false,
+            has_sought: false,
+            has_reported: false,
         };
         let spool = Arc::new(Self { file, mirror: mirror.into(), audience });
         let watched = spool.clone();
@@ -105,14 +109,17 @@ impl Spool {
         mirror.stage
     }
 
-    /// Takes what `main` has put back for shown.
-    pub fn note_restored(&self) {
+    /// Takes what `main` has put back for shown. The checkpoint's `last` rewrite has the rest, unless its output was no such file.
+    pub fn note_restored(&self, last: Option<&Rewrite>) {
         let mut mirror = self.mirror();
         let Some(writer) = mirror.writer.take().filter(|_| mirror.stage == Stage::Restoring) else { return };
         let mut adopt = || {
             mirror.is_log = rustix::fs::fcntl_getfl(&writer)?.contains(OFlags::APPEND);
-            mirror.shown = self.file.metadata()?.len();
-            for start in self.filled_pieces(mirror.shown)? {
+            mirror.shown = last.map_or(self.file.metadata()?.len(), |it| it.extent);
+            (mirror.has_sought, mirror.has_reported) = (last.is_some_and(|it| it.has_sought), last.is_some());
+            // `main` may have read pieces that were freed before the record was made.
+            let kept = last.iter().flat_map(|it| it.kept.iter().copied());
+            for start in BTreeSet::from_iter(kept.chain(self.filled_pieces(mirror.shown)?)) {
                 let copy = self.read(start..mirror.shown.min(start + PIECE_BYTES))?;
                 mirror.copies.insert(start, copy);
             }
@@ -174,12 +181,17 @@ impl Spool {
         Ok(length < mirror.shown || self.read(mirror.shown - sample.len() as u64..mirror.shown)? != sample)
     }
 
+    /// Keeps the program from its first seek, unless it has made that.
+    fn lock(&self, mirror: &mut Mirror) {
+        mirror.has_sought |= flock(&self.file, FlockOperation::NonBlockingLockExclusive).is_err();
+    }
+
     fn free_old_pieces(&self, mirror: &mut Mirror) -> io::Result<()> {
         if mirror.copies.len() <= ALWAYS_KEPT {
             return Ok(());
         }
-        let has_sought = flock(&self.file, FlockOperation::NonBlockingLockExclusive).is_err();
-        let most = if has_sought { (MAX_KEPT_BYTES / PIECE_BYTES) as usize } else { ALWAYS_KEPT };
+        self.lock(mirror);
+        let most = if mirror.has_sought { (MAX_KEPT_BYTES / PIECE_BYTES) as usize } else { ALWAYS_KEPT };
         while mirror.copies.len() > most {
             let start = *mirror.copies.keys().nth(1).expect("there are several");
             self.compare(mirror, start)?;
@@ -232,10 +244,18 @@ impl Spool {
             .into_iter()
             .try_for_each(|it| self.compare(mirror, it))?;
         let final_length = is_last.then_some(self.file.metadata()?.len().min(mirror.shown));
-        let rewrite = Rewrite { extent: mirror.shown, final_length, ..std::mem::take(&mut mirror.found) };
+        self.lock(mirror);
+        flock(&self.file, FlockOperation::Unlock)?;
+        let rewrite = Rewrite {
+            extent: mirror.shown,
+            final_length,
+            kept: mirror.copies.keys().copied().collect(),
+            has_sought: mirror.has_sought,
+            ..std::mem::take(&mut mirror.found)
+        };
         // The checkpoint that was to have an earlier one may have been abandoned, and the file is longer now.
-        mirror.has_changed |= rewrite.is_needed();
-        if mirror.has_changed {
+        mirror.has_reported |= rewrite.is_needed() || !is_last;
+        if mirror.has_reported {
             self.audience.rewrite(Ok(rewrite));
         }
         Ok(())

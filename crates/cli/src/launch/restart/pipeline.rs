@@ -3,7 +3,11 @@
 use lockclock_sys::descendants::children_of;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::Pid;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::fmt::Display;
 use std::fs;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 
 /// Their processes, in the order in which the output passes them.
@@ -22,11 +26,24 @@ pub fn is_pipe(process: Pid, number: u8) -> bool {
     stream_of(process, number).is_some_and(|it| it.to_string_lossy().starts_with("pipe:"))
 }
 
+/// A writing end of it, if it is a pipe that has a reader.
+fn open_pipe(process: impl Display, number: u8) -> Option<OwnedFd> {
+    let (path, flags) =
+        (format!("/proc/{process}/fd/{number}"), OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC);
+    fs::metadata(&path).ok().filter(|it| it.file_type().is_fifo())?;
+    rustix::fs::open(path, flags, Mode::empty()).ok()
+}
+
 /// Whether it is a pipe that has bytes in it, and a reader.
 fn has_unread(process: Pid, number: u8) -> bool {
-    let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let open = || rustix::fs::open(format!("/proc/{process}/fd/{number}"), flags, Mode::empty());
-    is_pipe(process, number) && open().and_then(rustix::io::ioctl_fionread).is_ok_and(|count| count > 0)
+    is_pipe(process, number)
+        && open_pipe(process, number).is_some_and(|it| rustix::io::ioctl_fionread(it).is_ok_and(|count| count > 0))
+}
+
+/// Whether the standard output of a process is a pipe that has no room.
+pub fn is_output_full(process: u32) -> bool {
+    open_pipe(process, 1)
+        .is_some_and(|it| poll(&mut [PollFd::new(&it, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
 }
 
 impl Pipeline {

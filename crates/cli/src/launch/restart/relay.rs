@@ -4,21 +4,27 @@
 //! wait in that process and in the kernel, and would be lost with the machine. So they must not count as shown.
 //!
 //! Slurm tells nothing of its queue. But that has bytes only while the connection takes none, and the kernel tells of that.
+//! Once the connection has ended, Slurm goes on taking bytes, and drops them.
+//!
+//! The `srun` of a batch script is killed with that script, and what it has yet to write is lost. So that is waited for too.
 
 use super::connections::Connection;
 use super::pipeline::{self, Pipeline};
-use crate::launch::slurm::is_step_daemon;
+use crate::launch::slurm::{Step, is_step_daemon};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 const LOOK_GAP: Duration = Duration::from_millis(10);
 /// A process that dies may close its connection this much sooner than its pipes.
 const DYING_NANOSECONDS: i64 = 200_000_000;
+/// How much longer a job that is stopping waits. SIGTERM leaves little time for a last checkpoint.
+const STOPPING_PATIENCE: Duration = Duration::from_secs(2);
 /// If Slurm writes less than this to a connection that has room, its queue is empty. Standard error may go on meanwhile.
 const TRICKLE_BYTES: u64 = 4 << 10;
 /// Its queue has less than this, and keeps the order.
@@ -31,6 +37,19 @@ pub struct Relay {
     /// The process that has it, and its child from which this one descends.
     daemon: u32,
     task: Pid,
+}
+
+/// What has become of output that Slurm has taken.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Delivery {
+    /// `srun` has it.
+    Done,
+    /// The job is stopping, and can wait no longer to find out.
+    Unconfirmed,
+    /// The connection to `srun` has ended.
+    NoSrun,
+    /// Slurm's process on this machine has died, with whatever it had.
+    NoDaemon,
 }
 
 fn parent_of(pid: u32) -> Option<u32> {
@@ -78,16 +97,45 @@ fn has_unread() -> bool {
     has_reader(0) && rustix::io::ioctl_fionread(io::stdout()).is_ok_and(|count| count > 0)
 }
 
+/// Whether a thread of a process has yet to do all that it can.
+fn is_busy(process: u32, states: &[char]) -> bool {
+    let is_so = |thread: fs::DirEntry| {
+        let status = fs::read_to_string(thread.path().join("status")).unwrap_or_default();
+        status.split_once("\nState:\t").is_some_and(|(_, state)| state.starts_with(states))
+    };
+    fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten().any(is_so)
+}
+
+/// The `srun` that prints this step's output, if it runs on this machine.
+pub fn local_srun() -> Option<u32> {
+    static SRUN: LazyLock<Option<u32>> = LazyLock::new(|| Step::current()?.local_printer());
+    *SRUN
+}
+
+/// Whether `srun` has written all that has reached its machine. It sleeps only then, or while its reader is behind.
+fn has_printed_all(srun: u32) -> bool {
+    let is_idle = || !is_busy(srun, &['R', 'D', 'T', 't']);
+    is_idle() && !pipeline::is_output_full(srun) && is_idle()
+}
+
+/// Looks for the connection to `srun` while it is still there. One that has ended could not be told from one that is hidden.
+pub fn find_early() {
+    LazyLock::force(&OWN);
+}
+
+static OWN: LazyLock<Option<Relay>> = LazyLock::new(Relay::find);
+
 impl Relay {
     /// The one that takes this process's standard output, if one does.
     pub fn own() -> Option<&'static Self> {
-        static OWN: LazyLock<Option<Relay>> = LazyLock::new(Relay::find);
-        OWN.as_ref()
+        // A script's pipeline may not have been started at the early look.
+        static IS_REACHED: LazyLock<bool> =
+            LazyLock::new(|| OWN.as_ref().is_some_and(|it| Pipeline::to(it.task).is_some()));
+        OWN.as_ref().filter(|_| *IS_REACHED)
     }
 
     fn find() -> Option<Self> {
         let task = own_task()?;
-        Pipeline::to(task)?;
         let (mut all, daemon) = (Connection::all().ok()?, parent_of(task.as_raw_pid() as u32)?);
         match sockets_of(daemon) {
             Ok(daemons) => all.retain(|it| daemons.contains(&it.inode)),
@@ -101,30 +149,38 @@ impl Relay {
         Some(Self { connections: all, daemon, task })
     }
 
-    /// Whether Slurm's process has yet to do all that it can.
-    fn is_busy(&self) -> bool {
-        let runs = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("status")).is_ok_and(|it| it.contains("\nState:\tR"))
+    /// Waits until `srun`'s machine has all that has been written, and until a `printer` here has written it too.
+    pub fn await_delivery(&self, printer: Option<u32>, is_stopping: impl Fn() -> bool) -> Delivery {
+        let since = Cell::new(None);
+        let is_late = || {
+            since.set(since.get().or_else(|| is_stopping().then(Instant::now)));
+            since.get().is_some_and(|it| it.elapsed() > STOPPING_PATIENCE)
         };
-        fs::read_dir(format!("/proc/{}/task", self.daemon)).into_iter().flatten().flatten().any(runs)
-    }
-
-    /// Waits until `srun`'s machine has all that has been written, or the connection has ended, or it `must_hurry`.
-    /// Fails if Slurm's process here has died meanwhile, with whatever it had.
-    pub fn await_delivery(&self, must_hurry: impl Fn() -> bool) -> Result<(), &'static str> {
-        if let [connection] = self.connections[..] {
-            return self.await_on(connection, &must_hurry);
-        }
+        let living = || Vec::from_iter(self.connections.iter().filter_map(Connection::now));
         // In `srun a | srun b`, the other step's may be waiting for this job to read on.
+        let is_shared = living().len() > 1;
         let must_hurry =
-            || must_hurry() || rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|count| count > 0);
-        self.connections
-            .iter()
-            .filter(|it| it.now().is_some())
-            .try_for_each(|&it| self.await_on(it, &must_hurry))
+            || is_late() || is_shared && rustix::io::ioctl_fionread(io::stdin()).is_ok_and(|count| count > 0);
+        let mut is_confirmed = true;
+        for connection in living() {
+            is_confirmed &= self.await_on(connection, printer, &must_hurry).is_some();
+        }
+        if is_confirmed && !living().is_empty() || self.connections.is_empty() {
+            Delivery::Done
+        } else if is_late() {
+            Delivery::Unconfirmed
+        } else if !living().is_empty() {
+            // Another step's connection has ended, or must not be waited for.
+            Delivery::Done
+        } else if has_reader(DYING_NANOSECONDS) {
+            Delivery::NoSrun
+        } else {
+            Delivery::NoDaemon
+        }
     }
 
-    fn await_on(&self, connection: Connection, must_hurry: &dyn Fn() -> bool) -> Result<(), &'static str> {
+    /// Gives nothing if the connection ends first, or it `must_hurry`.
+    fn await_on(&self, connection: Connection, printer: Option<u32>, must_hurry: &dyn Fn() -> bool) -> Option<u64> {
         let look = || connection.now().filter(|_| !must_hurry());
         let await_that = |is_so: &dyn Fn(Connection) -> bool| {
             while !is_so(look()?) {
@@ -132,22 +188,17 @@ impl Relay {
             }
             look().map(|now| now.written)
         };
-        let wait = || {
-            let first =
-                await_that(&|_| !has_unread() && Pipeline::to(self.task).is_none_or(|it| it.is_drained()))?;
-            let (mut written, is_through) = (first, |written| written > first + QUEUE_BYTES);
-            loop {
-                await_that(&|now| now.has_delivered(written))?;
-                let later = await_that(&|now| is_through(now.written) || !self.is_busy())?;
-                if later < written + TRICKLE_BYTES || is_through(later) {
-                    return await_that(&|now| now.has_delivered(later));
-                }
-                written = later;
+        let first =
+            await_that(&|_| !has_unread() && Pipeline::to(self.task).is_none_or(|it| it.is_drained()))?;
+        let (mut written, is_through) = (first, |written| written > first + QUEUE_BYTES);
+        loop {
+            await_that(&|now| now.has_delivered(written))?;
+            let later = await_that(&|now| is_through(now.written) || !is_busy(self.daemon, &['R']))?;
+            if later < written + TRICKLE_BYTES || is_through(later) {
+                await_that(&|now| now.has_delivered(later))?;
+                return await_that(&|_| printer.is_none_or(has_printed_all));
             }
-        };
-        match wait().is_some() || must_hurry() || has_reader(DYING_NANOSECONDS) {
-            true => Ok(()),
-            false => Err("Slurm's process on this machine has died, so the machine leaves the job"),
+            written = later;
         }
     }
 }

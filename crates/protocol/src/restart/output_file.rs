@@ -1,0 +1,92 @@
+//! What a checkpoint knows of the file that has taken the job's output, so that no job resumes into one that has lost it.
+//!
+//! Others may write there too, as Slurm and the job's script do. So what is known is a least length, and how the output begins.
+
+use super::Manifest;
+use serde::{Deserialize, Serialize};
+use std::ffi::{OsStr, OsString};
+
+/// The most that is kept of the first line. Slurm passes on so much in one piece.
+const SAMPLE_BYTES: usize = 64;
+
+/// The file that takes a command's output, as that command has found it.
+#[derive(Clone, Copy, Debug)]
+pub struct Destination<'a> {
+    /// Its path.
+    pub name: &'a OsStr,
+    /// Its length when the command began.
+    pub length: u64,
+    /// Where each machine has a file of its own: the name of this one's disks.
+    pub disks: Option<u64>,
+}
+
+/// A file that has taken all the job's output from some point on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputFile {
+    name: OsString,
+    disks: Option<u64>,
+    /// It had at least so many bytes before it took any.
+    start: u64,
+    /// So many bytes of output went elsewhere.
+    offset: u64,
+    /// The beginning of the first line that it has taken, and where that ends in the output. It is empty if the program may
+    /// have overwritten it.
+    sample: Option<(Vec<u8>, u64)>,
+}
+
+impl OutputFile {
+    /// The record of an incarnation whose output goes to `destination`, once so many bytes have been `shown`. The `old` one is of
+    /// the same command, or of one that has been stopped.
+    pub(super) fn after(
+        old: Option<Self>,
+        destination: Option<Destination>,
+        shown: u64,
+        is_same_command: bool,
+    ) -> Option<Self> {
+        let holds = |old: &Self| match destination {
+            // Only the first machine sees the file of `srun`.
+            _ if is_same_command => old.disks.is_none(),
+            Some(it) => old.is(it) && !old.is_cut(it, shown),
+            None => false,
+        };
+        let new = |Destination { name, length, disks }| Self {
+            name: name.into(),
+            disks,
+            start: length,
+            offset: shown,
+            sample: None,
+        };
+        old.filter(holds).or(destination.map(new))
+    }
+
+    /// Takes note of the output of a new checkpoint.
+    pub(super) fn note(&mut self, manifest: &Manifest) {
+        if manifest.rewrites.iter().any(|it| it.is_needed()) {
+            self.sample = Some(Default::default());
+        }
+        let rest = super::unshown(manifest.due_output(), manifest.output_offset, self.offset);
+        if let Some(first) = rest.iter().position(|&it| it != b'\n').filter(|_| self.sample.is_none()) {
+            let line = Vec::from_iter(rest[first..].iter().copied().take_while(|&it| it != b'\n').take(SAMPLE_BYTES));
+            let end = manifest.output_offset.max(self.offset) + (first + line.len()) as u64;
+            self.sample = Some((line, end));
+        }
+    }
+
+    /// Whether `destination` is this file.
+    pub fn is(&self, destination: Destination) -> bool {
+        self.name == destination.name && self.disks == destination.disks
+    }
+
+    /// Whether `destination` has its name, and is too short for what it has taken of the bytes that have been `shown`.
+    pub fn is_cut(&self, destination: Destination, shown: u64) -> bool {
+        // That of another machine may be another file.
+        let least = if self.is(destination) { self.start + shown.saturating_sub(self.offset) } else { 1 };
+        self.name == destination.name && shown > self.offset && destination.length < least
+    }
+
+    /// Some bytes that it must have once so many have been `shown`, and an offset at or after which they lie.
+    pub fn sample(&self, shown: u64) -> Option<(&[u8], u64)> {
+        let (line, _) = self.sample.as_ref().filter(|(line, end)| !line.is_empty() && *end <= shown)?;
+        Some((line, self.start))
+    }
+}
