@@ -86,9 +86,18 @@ pub fn destination(warden: &Warden) -> Option<Destination<'_>> {
 
 /// For a job that resumes: fails if its output would go on in a file that has lost what came before.
 pub fn check_file(term: &Term, manifest: &Manifest) -> Result<(), String> {
-    let own = term.rules().output_file.filter(|_| term.place() == 0);
-    let Some((own, file)) = own.zip(manifest.output_file.as_ref()) else { return Ok(()) };
     let shown = term.warden.with(|it| it.logic.agreement.shown()).max(manifest.output_offset);
+    if term.place() > 0 || shown == 0 {
+        return Ok(());
+    }
+    let own = term.rules().output_file;
+    if own.is_none() && term.rules().empties_output {
+        say(format_args!(
+            "the output goes on after its first {shown} bytes; the file of srun cannot be seen from here, and has lost \
+             those unless it was opened with >> or --open-mode=append"
+        ));
+    }
+    let Some((own, file)) = own.zip(manifest.output_file.as_ref()) else { return Ok(()) };
     let sample = file.sample(shown).filter(|_| file.is(own));
     // A file that cannot be read here is judged by its length alone.
     if file.is_cut(own, shown) || sample.is_some_and(|(line, start)| lacks(own, line, start).unwrap_or(false)) {
