@@ -58,7 +58,7 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
                 warden.with(|state| state.has_lost_srun = true);
                 return adjourn(term);
             }
-            Delivery::NoSrun => return drop(term.stop(NO_SRUN.into())),
+            Delivery::NoSrun => return _ = term.stop(NO_SRUN.into()),
             Delivery::NoDaemon => {
                 return warden.with(|state| state.logic.agreement.give_up(Ending::failed(NO_DAEMON.into())));
             }
