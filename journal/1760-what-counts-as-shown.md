@@ -29,4 +29,7 @@ Nothing is known of a file behind a pipe, as in `| tee log`, or behind an `srun`
 `srun` has written all when its threads sleep and its pipe has room. To wait for an empty pipe would hang a driver that reads only at the end.
 To confirm a megabyte at a time would repeat less, but costs a delayed acknowledgement for each.
 
+A filter in the task's own script may keep what it has read. Its counts in `/proc/PID/io` prove that it has not if they are as `cat` or `tee` leave them. Otherwise the loss of its machine stops the job.
+That also strikes a `grep --line-buffered` which has dropped a line: nothing outside it can tell. To show all again from the last such proof would need all output kept.
+
 **Left.** An `srun` on another machine that is killed loses what its machine has acknowledged.

@@ -19,6 +19,38 @@ static void *describe(void *unused) {
     return unused;
 }
 
+static void *idle(void *unused) { return unused; }
+
+static void *alternate(void *unused) {
+    for (int record = 0; record < 100; record++) {
+        printf("header %d\n", record), fflush(stdout);
+        if (system("echo body")) exit(1);
+    }
+    return unused;
+}
+
+/* Prints what it finds in the file `out`, by each way of looking. */
+static void *review(void *unused) {
+    struct stat status;
+    puts("first"), fflush(stdout);
+    if (stat("out", &status)) exit(1);
+    printf("length %ld\n", status.st_size), fflush(stdout);
+    FILE *file = fopen("out", "r");
+    for (int turn = 0; turn < 2; turn++) {
+        clearerr(file);
+        printf("read %zu\n", fread(line, 1, sizeof line, file)), fflush(stdout);
+    }
+    fclose(file);
+    return unused;
+}
+
+/* The first thread is on the machine of `main`, and the second is not. */
+static void run_elsewhere(void *(*work)(void *)) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, idle, NULL), pthread_join(thread, NULL);
+    pthread_create(&thread, NULL, work, NULL), pthread_join(thread, NULL);
+}
+
 static void rest(void) {
     fflush(stdout), fputs("ready\n", stderr);
     while (!access("hold", F_OK)) usleep(10000);
@@ -60,6 +92,11 @@ int main(int count, char **arguments) {
         fseek(stdout, 0, SEEK_END), print_traces(1000), fflush(stdout);
         for (long at = 0; at < 22000000; at += 1000000)
             if (pwrite(1, "x", 1, at) != 1) return 1;
+    } else if (!strcmp(way, "alternate")) {
+        run_elsewhere(alternate);
+    } else if (!strcmp(way, "review")) {
+        review(NULL), run_elsewhere(review), rest(), puts("end"), fflush(stdout);
+        return system("wc -l < out") != 0;
     } else if (!strcmp(way, "records")) {
         memset(line, arguments[2][0], 10000), line[10000] = '\n';
         for (int turn = 0; turn < 1000; turn++)

@@ -109,6 +109,10 @@ pub enum FromWorker {
     OffersId(i32),
     /// Answered by [`ToWorker::Id`].
     AskId,
+    /// Answered by [`ToWorker::OutputFile`].
+    AskOutputFile,
+    /// Its next step depends on what has been printed. Answered by [`ToWorker::Go`] or [`ToWorker::Again`].
+    Gather(Occasion),
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
@@ -145,6 +149,17 @@ pub enum FromWorker {
     Ending,
 }
 
+/// Why a worker needs the job's output gathered.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Occasion {
+    /// It is about to look at the file that takes that.
+    Look,
+    /// It is about to start a child.
+    Spawn,
+    /// It has waited for a child, which may have printed on another machine than `main`'s.
+    Wait,
+}
+
 /// To a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToWorker {
@@ -160,6 +175,10 @@ pub enum ToWorker {
     Hidden,
     /// The program's new process id, unless it keeps its old one.
     Id(Option<i32>),
+    /// The name, device and inode of the file that takes the job's output, if one does.
+    OutputFile(Option<(OsString, [u64; 2])>),
+    /// A checkpoint is in the way, and may need to halt the thread that asks.
+    Again,
     /// What it is to find.
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.

@@ -66,6 +66,24 @@ fn a_child_that_outlasts_the_job_still_writes_there() {
 }
 
 #[test]
+fn the_program_and_its_child_find_there_what_it_has_flushed() {
+    let sandbox = with_filter();
+    let run = format!("./lockclock run {RESTART} -- ./filter review > out");
+    sandbox
+        .shell(&format!("./filter review > out; mv out native; {run}; diff native out"))
+        .finish()
+        .success();
+}
+
+#[test]
+fn a_threads_child_prints_in_its_turn_though_output_is_held() {
+    let sandbox = with_filter();
+    let run = format!("./lockclock run {RESTART} -- ./filter alternate");
+    let script = format!("./filter alternate > native; {run} > out; diff native out; {run} | diff native -");
+    sandbox.shell(&script).finish().success();
+}
+
+#[test]
 fn fortrans_threads_print_there_in_turn() {
     if !lockclock_tests::installed(&["gfortran"]) {
         return;
@@ -112,7 +130,22 @@ fn though_the_program_had_shortened_it() {
     let sandbox = with_filter();
     let job = start_resting(&sandbox, "", "shorter", 20_000);
     fs::write(sandbox.path("shown"), "").unwrap();
-    job.eventually("a later checkpoint", || fs::read(sandbox.path("out")).unwrap().starts_with(b"best\n").then_some(()));
+    job.eventually("a later checkpoint", || {
+        fs::read(sandbox.path("out")).unwrap().starts_with(b"best\n").then_some(())
+    });
+    assert_outlives_mains_node(&sandbox, job);
+}
+
+/// Nothing is printed twice, though some has been shown before its checkpoint.
+#[test]
+fn though_the_program_had_looked_at_it() {
+    let sandbox = with_filter();
+    sandbox.shell("./filter review > out; mv out native; touch hold").finish().success();
+    let options = format!("{RESTART} --checkpoint-every 200ms --name {}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./filter review > out"));
+    // Only a checkpoint shows the last of these.
+    let lines = || fs::read_to_string(sandbox.path("out")).unwrap_or_default().lines().count();
+    job.eventually("a checkpoint", || (lines() == 8).then_some(()));
     assert_outlives_mains_node(&sandbox, job);
 }
 
@@ -137,9 +170,15 @@ fn but_not_into_a_file_that_has_lost_its_output() {
     let resume = format!("./lockclock run {RESTART} --data data --resume -- ./filter plain >> out");
     for damage in [": > out", "date > out", "head -c -1 kept > out", "seq 200000 > out"] {
         let finished = sandbox.shell(&format!("{damage}; {resume}")).finish();
-        assert!(finished.status.code() == Some(70) && finished.stderr.contains("emptied"), "{damage}: {finished:?}");
+        assert!(
+            finished.status.code() == Some(70) && finished.stderr.contains("emptied"),
+            "{damage}: {finished:?}"
+        );
     }
-    sandbox.shell(&format!("cp kept out; echo again >> out; {resume}; grep -v again out | cmp native")).finish().success();
+    sandbox
+        .shell(&format!("cp kept out; echo again >> out; {resume}; grep -v again out | cmp native"))
+        .finish()
+        .success();
 }
 
 #[test]

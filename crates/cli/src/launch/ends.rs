@@ -48,12 +48,13 @@ impl Ends {
         // `srun --unbuffered` gives each task a terminal, which is nobody's controlling one, wherever the output leads.
         let is_terminal =
             io::stdout().is_terminal() && (step.is_none() || rustix::termios::tcgetsid(io::stdout()).is_ok());
-        let is_piped = kind.is_ok_and(|it| it.is_fifo() || it.is_socket())
-            || io::stdout().is_terminal() && !is_terminal;
+        let is_piped =
+            kind.is_ok_and(|it| it.is_fifo() || it.is_socket()) || io::stdout().is_terminal() && !is_terminal;
         let is_slurms = is_piped && step.is_some();
-        let step = step.filter(|it| it.machine == 0 && is_piped && adjourns);
+        let step = step.filter(|it| it.machine == 0 && is_piped);
         let printer = step.and_then(|it| it.local_printer());
-        let (output_file, appends) = output_file_of(&printer.map_or("self".into(), |pid| pid.to_string())).unzip();
+        let (output_file, appends) =
+            output_file_of(&printer.map_or("self".into(), |pid| pid.to_string())).unzip();
         let mut output_shape = Shape::own();
         output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
         Self {

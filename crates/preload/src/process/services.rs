@@ -139,6 +139,11 @@ fn advise(call: SystemCall) -> Emulated {
 fn wait_for_child(call: SystemCall) -> Emulated {
     children::wait(call).inspect(|&result| {
         output::stand_ins::attend_to(me());
+        if result.is_ok_and(|child| child > 0 || call.number == libc::SYS_waitid)
+            && !crate::base::context::is_alone()
+        {
+            crate::restart::files::gather_output(lockclock_sys::warden::Occasion::Wait);
+        }
         // The child may have written to a mapped file. A `wait4` that finds none ended gives 0, and one for a child
         // whose end is ignored gives `ECHILD`.
         let is_ignored = || {

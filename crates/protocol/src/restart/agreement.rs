@@ -53,6 +53,8 @@ pub struct Beat {
     offer: Option<Holding>,
     /// Bytes of the job's output that are known to have been shown.
     shown: u64,
+    /// The warden whose output goes through a filter that may still have some of those.
+    filtered_at: Option<Peer>,
     ending: Option<Ending>,
     /// Raft's messages for the receiver.
     election: Vec<Vec<u8>>,
@@ -136,6 +138,18 @@ impl Agreement {
         self.own.shown = self.own.shown.max(bytes);
     }
 
+    /// The warden whose output goes through a filter that may still have some of what counts as shown.
+    pub fn filtered_at(&self) -> Option<Peer> {
+        self.own.filtered_at
+    }
+
+    /// Notes that so many bytes have been shown, and whose filter may have kept some of them.
+    pub fn note_filtered(&mut self, bytes: u64, filtered_at: Option<Peer>) {
+        if bytes > self.own.shown {
+            (self.own.shown, self.own.filtered_at) = (bytes, filtered_at);
+        }
+    }
+
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { promise, name, vote, nomination, shown, ending, .. } = &self.own;
@@ -213,7 +227,7 @@ impl Agreement {
             self.enter(theirs, now);
         }
         if beat.name.is_some() && self.current.is_some() {
-            self.note_shown(beat.shown);
+            self.note_filtered(beat.shown, beat.filtered_at);
             beat.ending.iter().for_each(|ending| self.end(ending.clone()));
         }
         self.note_lapses(&beat, now);

@@ -7,7 +7,6 @@ use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, 
 use super::{LocalCheckpoint, Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
-use std::ffi::OsStr;
 use std::time::{Duration, SystemTime};
 
 /// The incarnation has ended, or this machine's part in it has.
@@ -65,7 +64,7 @@ pub struct Rules<'a> {
     /// Whether what takes its output keeps an unfinished line to itself, and so may lose that.
     pub needs_whole_lines: bool,
     /// The file that takes its output, if one does.
-    pub output_file: Option<&'a OsStr>,
+    pub output_file: Option<super::Destination<'a>>,
     /// Whether the same command would empty that file.
     pub empties_output: bool,
 }
@@ -137,6 +136,11 @@ pub trait Driver {
     fn show(&self, offset: u64, output: &[u8]);
     /// Returns once the file that takes the output has been changed so. Only a driver whose output is a file is asked.
     fn rewrite(&self, _rewrites: &[super::Rewrite]) -> Result<(), Over> {
+        unreachable!("this driver's output is no file")
+    }
+
+    /// Returns once every member has logged that the program has done this, which cannot be undone. It is asked as `rewrite` is.
+    fn bar(&self, _what: &str) -> Result<(), Over> {
         unreachable!("this driver's output is no file")
     }
 

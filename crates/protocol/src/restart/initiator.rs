@@ -9,6 +9,8 @@
 //! Once SIGTERM has come, output that others would relay stays in the manifest, since the signal may have ended them.
 //! So does an unfinished line, at any time, if they would keep that to themselves.
 
+mod output;
+
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -133,6 +135,7 @@ impl<D: Driver> Initiator<'_, D> {
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
+        self.check_filter()?;
         match self.ask(Order::Verify(unmade.collect())).await? {
             // Only now is it known that no other machine has the leavers' files. Nothing has been changed since they left.
             Err(what) if has_parted => {
@@ -157,6 +160,7 @@ impl<D: Driver> Initiator<'_, D> {
             }
             self.announce(&cause)?;
         }
+        self.follow_output()?;
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
             let Err(what) = self.ask(order).await? else { continue };
@@ -243,10 +247,10 @@ impl<D: Driver> Initiator<'_, D> {
             let is_due = |state: &mut State| {
                 let is_full = state.run.has_many_readings
                     || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
-                (is_full || state.run.is_adjourning() || state.run.ending.is_some()).then_some(())
+                is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
-            let is_urgent = term.watch(interval, is_due).await?.is_some();
-            term.until(|state| if state.run.is_still { is_due(state) } else { Some(()) }).await?;
+            let is_urgent = self.gather_until(interval, is_due).await?;
+            self.gather_until(Duration::MAX, |state| !state.run.is_still || is_due(state)).await?;
             match self.news()? {
                 (Some(ending), _) => return self.finish(ending).await,
                 (None, true) => return self.take_last_checkpoint().await,
@@ -351,14 +355,15 @@ impl<D: Driver> Initiator<'_, D> {
         let waits = self.term.rules().needs_whole_lines && manifest.ending.is_none();
         let (unfinished, output) = (if waits { unfinished(&kept) } else { 0 }, Arc::new(kept.into()));
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
-        let (output_offset, output_file) =
-            (self.manifest.output_offset, self.term.rules().output_file.map(Into::into));
+        let (output_offset, output_file) = (self.manifest.output_offset, self.manifest.output_file.take());
         let mut rewrites = self.manifest.rewrites.to_vec();
         // The program may have ended since the cut.
         let is_covered = |it: &mut super::Rewrite| it.final_length.is_none() || manifest.ending.is_some();
         self.term.change(|state| rewrites.extend(state.run.rewrites.extract_if(.., is_covered)))?;
         let manifest = Manifest { rewrites: Arc::new(rewrites), ..manifest };
         self.manifest = Manifest { input, output, unfinished, output_offset, output_file, ..manifest };
+        self.manifest.note_output();
+        self.manifest.filtered_at = self.term.change(|state| state.agreement.filtered_at())?;
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
@@ -537,9 +542,11 @@ impl<D: Driver> Initiator<'_, D> {
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
     }
 
-    async fn pause(&self) -> Result<Census, Failure> {
+    async fn pause(&mut self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
         while self.term.now() - start < PAUSE_PATIENCE {
+            // A worker that waits for this cannot stand still.
+            self.gather().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
             let later = reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join);
             if is_consistent(&earlier, &later) {

@@ -55,6 +55,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
             Order::Weigh => self.locate(&mut report).await,
+            Order::Flush => Ok(self.host.flush_output().await?),
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,

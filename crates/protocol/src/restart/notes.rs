@@ -42,6 +42,21 @@ pub enum Note {
     Adjourn(Termination),
     /// Your machine is shutting down, and the job is to go on without it.
     Leave,
+    /// From the initiator: the name of the file that takes the job's output.
+    OutputFile(OsString),
+    /// For the initiator: a worker waits until all that has been printed, on any machine, has come so far.
+    Gather(Gathering),
+    /// It has.
+    Gathered,
+}
+
+/// How far output must have come.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Gathering {
+    /// To the initiator, so that what is printed next comes after it.
+    Hold,
+    /// Into its file.
+    Show,
 }
 
 /// What a warden knows of a SIGTERM.
@@ -75,6 +90,8 @@ pub enum Order {
     Go,
     /// Say where the master copies of pages are, while the workers run.
     Weigh,
+    /// Pass on all that they have printed.
+    Flush,
     /// Stop the workers, and take a census.
     Pause,
     /// Have your ranks halt their other threads, which may change files until then.
@@ -153,8 +170,10 @@ pub struct Manifest {
     pub unfinished: usize,
     /// What is to be changed in its file once that has been shown.
     pub rewrites: Arc<Vec<super::Rewrite>>,
+    /// The warden whose output goes through a filter that may still have some of what had been shown.
+    pub filtered_at: Option<Peer>,
     /// The file that took it, if one did.
-    pub output_file: Option<OsString>,
+    pub output_file: Option<super::OutputFile>,
     /// Bytes of standard input that had been read.
     pub input_read: usize,
     /// Of all that had come, whether or not it had been read.

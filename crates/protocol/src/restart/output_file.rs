@@ -34,6 +34,15 @@ pub struct OutputFile {
     sample: Option<(Vec<u8>, u64)>,
 }
 
+impl Manifest {
+    /// To be called when it has new output.
+    pub(super) fn note_output(&mut self) {
+        let mut file = self.output_file.take();
+        file.iter_mut().for_each(|it| it.note(self));
+        self.output_file = file;
+    }
+}
+
 impl OutputFile {
     /// The record of an incarnation whose output goes to `destination`, once so many bytes have been `shown`. The `old` one is of
     /// the same command, or of one that has been stopped.
@@ -59,14 +68,15 @@ impl OutputFile {
         old.filter(holds).or(destination.map(new))
     }
 
-    /// Takes note of the output of a new checkpoint.
-    pub(super) fn note(&mut self, manifest: &Manifest) {
+    fn note(&mut self, manifest: &Manifest) {
         if manifest.rewrites.iter().any(|it| it.is_needed()) {
             self.sample = Some(Default::default());
         }
         let rest = super::unshown(manifest.due_output(), manifest.output_offset, self.offset);
         if let Some(first) = rest.iter().position(|&it| it != b'\n').filter(|_| self.sample.is_none()) {
-            let line = Vec::from_iter(rest[first..].iter().copied().take_while(|&it| it != b'\n').take(SAMPLE_BYTES));
+            let line = Vec::from_iter(
+                rest[first..].iter().copied().take_while(|&it| it != b'\n').take(SAMPLE_BYTES),
+            );
             let end = manifest.output_offset.max(self.offset) + (first + line.len()) as u64;
             self.sample = Some((line, end));
         }

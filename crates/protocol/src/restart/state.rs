@@ -59,6 +59,14 @@ pub struct Run {
     pub rewrites: Vec<super::Rewrite>,
     /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
     pub is_output_wanted: bool,
+    /// The name of the file that takes the job's output, if one is known to.
+    pub output_file: Option<std::ffi::OsString>,
+    /// At the initiator: the [`Note::Gather`]s that it has yet to answer.
+    pub(super) gatherings: Vec<(Peer, super::Gathering)>,
+    /// At the initiator: whether another member has sent any, as it does before it starts a child.
+    pub has_gathered_for_others: bool,
+    /// How many this member has sent, and how many of those have been answered.
+    gathered: (u64, u64),
     /// The files and lengths of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.
     pub uncopied: Vec<(Birth, u64)>,
     /// A [`Record::ManyReadings`] has come since the last attempt at a checkpoint.
@@ -244,6 +252,14 @@ impl State {
         self.run.outbox.push_back((to, note));
     }
 
+    /// Asks the initiator to gather the output. Gives what tells whether that has been done.
+    pub fn gather(&mut self, how: super::Gathering) -> impl Fn(&Self) -> bool + use<> {
+        self.post(self.run.incarnation.as_ref().expect("it works for one").members[0], Note::Gather(how));
+        self.run.gathered.0 += 1;
+        let number = self.run.gathered.0;
+        move |state| state.run.gathered.1 >= number
+    }
+
     /// The next note to deliver, which may be for this warden.
     pub fn poll_note(&mut self) -> Option<(Peer, Note)> {
         self.run.outbox.pop_front()
@@ -286,6 +302,12 @@ impl State {
             Note::Leave => {
                 self.agreement.give_up(Ending { status: 0, reason: Some(IS_SHUTTING_DOWN.into()) })
             }
+            Note::OutputFile(name) => self.run.output_file = Some(name),
+            Note::Gather(how) => {
+                self.run.has_gathered_for_others |= from != self.me;
+                self.run.gatherings.push((from, how))
+            }
+            Note::Gathered => self.run.gathered.1 += 1,
             Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => {

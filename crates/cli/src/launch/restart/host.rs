@@ -225,20 +225,6 @@ impl Machine {
         Ok(paths)
     }
 
-    /// For a job that resumes: fails if the shell has just emptied the file that had its output so far.
-    fn check_output(&self, Heritage { manifest, .. }: &Heritage) -> Result<(), String> {
-        let (ends, shown) =
-            (&self.term.warden.setting.ends, self.term.warden.with(|it| it.logic.agreement.shown()));
-        let is_lost = ends.is_emptied && self.term.place() == 0 && shown.max(manifest.output_offset) > 0;
-        match manifest.output_file.as_ref().filter(|_| is_lost && manifest.output_file == ends.output_file) {
-            Some(name) => Err(format!(
-                "{} had the job's output so far, and has been emptied; put it back, or do without, and resume with >> in place of >",
-                name.display()
-            )),
-            None => Ok(()),
-        }
-    }
-
     /// Waits for as long as `obstacle` finds something in the way of going back. If that lasts, it fails with that and this advice.
     fn outlast(
         &self,
@@ -378,7 +364,7 @@ impl Host for Machine {
                 files::check_workplaces(&heritage.undo, self.term.me(), incarnation.founder)?;
             }
             if is_resumed && !is_trusted {
-                self.check_output(heritage)?;
+                super::output::check_file(&self.term, &heritage.manifest)?;
             }
             if !is_trusted {
                 let (me, job) = (self.term.me(), &self.term.warden.setting.job);

@@ -12,6 +12,7 @@
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
+//! | `output` | what counts as shown, and whether its file still has that |
 //! | `relay`, `pipeline`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
@@ -31,6 +32,7 @@ mod lineage;
 mod logging;
 mod network;
 mod nodes;
+mod output;
 mod pipeline;
 mod process;
 mod relay;
@@ -60,6 +62,9 @@ use std::sync::{Arc, mpsc};
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
     setting.ends = Ends::own(setting.data.is_some());
+    if setting.ends.is_slurms {
+        relay::find_early();
+    }
     let has_data = setting.data.is_some();
     let outcome = match setting.cluster.role {
         Role::Emulating | Role::Head => head::run(&setting, report)?,

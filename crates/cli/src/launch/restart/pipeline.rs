@@ -1,9 +1,9 @@
 //! The programs through which a task's script pipes this command's output, as in `lockclock run ... | tee log`.
 
 use lockclock_sys::descendants::children_of;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::Pid;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::fmt::Display;
 use std::fs;
 use std::os::fd::OwnedFd;
@@ -12,6 +12,15 @@ use std::path::PathBuf;
 
 /// Their processes, in the order in which the output passes them.
 pub struct Pipeline(Vec<Pid>);
+
+/// The bytes that each of them has read and written.
+pub struct Traffic(Vec<(Pid, [u64; 2])>);
+
+fn traffic_of(process: Pid) -> Option<[u64; 2]> {
+    let counts = fs::read_to_string(format!("/proc/{process}/io")).ok()?;
+    let count = |name| counts.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
+    Some([count("rchar: ")?, count("wchar: ")?])
+}
 
 fn stream_of(process: Pid, number: u8) -> Option<PathBuf> {
     fs::read_link(format!("/proc/{process}/fd/{number}")).ok()
@@ -37,7 +46,8 @@ fn open_pipe(process: impl Display, number: u8) -> Option<OwnedFd> {
 /// Whether it is a pipe that has bytes in it, and a reader.
 fn has_unread(process: Pid, number: u8) -> bool {
     is_pipe(process, number)
-        && open_pipe(process, number).is_some_and(|it| rustix::io::ioctl_fionread(it).is_ok_and(|count| count > 0))
+        && open_pipe(process, number)
+            .is_some_and(|it| rustix::io::ioctl_fionread(it).is_ok_and(|count| count > 0))
 }
 
 /// Whether the standard output of a process is a pipe that has no room.
@@ -59,6 +69,21 @@ impl Pipeline {
             stages.push(next);
         }
         reached.contains(&end).then_some(Self(stages))
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic(self.0.iter().filter_map(|&it| Some((it, traffic_of(it)?))).collect())
+    }
+
+    /// Whether each has written every byte that it has read: once as `cat` does, or several times as `tee` does.
+    /// Of any other, nobody can tell what it has dropped from what it keeps.
+    pub fn has_passed_all_since(&self, before: &Traffic) -> bool {
+        let has_passed_all = |&process: &Pid| {
+            let (then, now) = (before.0.iter().find(|it| it.0 == process)?.1, traffic_of(process)?);
+            let (read, written) = (now[0] - then[0], now[1] - then[1]);
+            Some(written >= read && written.is_multiple_of(read))
+        };
+        self.0.iter().all(|it| has_passed_all(it) == Some(true))
     }
 
     /// Whether each has passed on all that it is going to, until it gets more. None may have run between two looks.

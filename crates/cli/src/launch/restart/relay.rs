@@ -9,14 +9,14 @@
 //! The `srun` of a batch script is killed with that script, and what it has yet to write is lost. So that is waited for too.
 
 use super::connections::Connection;
-use super::pipeline::{self, Pipeline};
+use super::pipeline::{self, Pipeline, Traffic};
 use crate::launch::slurm::{Step, is_step_daemon};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -37,6 +37,7 @@ pub struct Relay {
     /// The process that has it, and its child from which this one descends.
     daemon: u32,
     task: Pid,
+    at_first: OnceLock<Option<Traffic>>,
 }
 
 /// What has become of output that Slurm has taken.
@@ -128,10 +129,18 @@ static OWN: LazyLock<Option<Relay>> = LazyLock::new(Relay::find);
 impl Relay {
     /// The one that takes this process's standard output, if one does.
     pub fn own() -> Option<&'static Self> {
-        // A script's pipeline may not have been started at the early look.
-        static IS_REACHED: LazyLock<bool> =
-            LazyLock::new(|| OWN.as_ref().is_some_and(|it| Pipeline::to(it.task).is_some()));
-        OWN.as_ref().filter(|_| *IS_REACHED)
+        OWN.as_ref().filter(|it| it.traffic_at_first().is_some())
+    }
+
+    /// What the pipeline had moved before it got any output, if one leads to Slurm. It may not have been started at the early look.
+    fn traffic_at_first(&self) -> Option<&Traffic> {
+        self.at_first.get_or_init(|| Some(Pipeline::to(self.task)?.traffic())).as_ref()
+    }
+
+    /// Whether a program of the pipeline may have output in a buffer of its own, though all has been [delivered](Self::await_delivery).
+    pub fn may_have_kept_some(&self) -> bool {
+        let both = Pipeline::to(self.task).zip(self.traffic_at_first());
+        both.is_some_and(|(pipeline, at_first)| !pipeline.has_passed_all_since(at_first))
     }
 
     fn find() -> Option<Self> {
@@ -146,7 +155,7 @@ impl Relay {
             }
         }
         all.retain(|it| it.now().is_some());
-        Some(Self { connections: all, daemon, task })
+        Some(Self { connections: all, daemon, task, at_first: OnceLock::new() })
     }
 
     /// Waits until `srun`'s machine has all that has been written, and until a `printer` here has written it too.
@@ -180,7 +189,12 @@ impl Relay {
     }
 
     /// Gives nothing if the connection ends first, or it `must_hurry`.
-    fn await_on(&self, connection: Connection, printer: Option<u32>, must_hurry: &dyn Fn() -> bool) -> Option<u64> {
+    fn await_on(
+        &self,
+        connection: Connection,
+        printer: Option<u32>,
+        must_hurry: &dyn Fn() -> bool,
+    ) -> Option<u64> {
         let look = || connection.now().filter(|_| !must_hurry());
         let await_that = |is_so: &dyn Fn(Connection) -> bool| {
             while !is_so(look()?) {

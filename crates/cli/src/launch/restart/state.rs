@@ -5,21 +5,16 @@
 
 use super::folder::Folder;
 use super::network::Network;
-use super::relay::Relay;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
-use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{Cut, sync_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::rewrites;
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
 use crate::units::show_time;
-use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules, Saved};
 use serde_bytes::ByteBuf;
-use signal_hook::consts::SIGPIPE;
 use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -58,6 +53,8 @@ pub struct State {
     pub asked_to_stop: Option<Duration>,
     /// Whether any that has reached this warden was not passed on by a worker.
     pub is_machine_signalled: bool,
+    /// Whether its output can reach nobody any more, though Slurm still takes it.
+    pub has_lost_srun: bool,
 }
 
 impl State {
@@ -103,6 +100,7 @@ impl Warden {
             signalled: None,
             asked_to_stop: None,
             is_machine_signalled: false,
+            has_lost_srun: false,
         });
         let changed = Condvar::new();
         Self {
@@ -305,7 +303,7 @@ impl Driver for Term {
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
             needs_whole_lines: setting.ends.is_slurms && super::relay::may_keep_lines(),
-            output_file: setting.ends.output_file.as_deref(),
+            output_file: super::output::destination(&self.warden),
             empties_output: setting.ends.is_emptied,
         }
     }
@@ -367,45 +365,12 @@ impl Driver for Term {
     }
 
     fn show(&self, offset: u64, output: &[u8]) {
-        if self.warden.lock().logic.is_output_cut {
-            return;
-        } else if self.warden.streams == Streams::Heads {
+        if self.warden.streams == Streams::Own {
+            super::output::show(self, offset, output);
+        } else if !self.warden.lock().logic.is_output_cut {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
-            return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
+            pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
-        // The initiator of an earlier incarnation may still be writing the same bytes to a slow reader.
-        let _turn = io::stdout().lock();
-        let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
-        let start = offset + (output.len() - rest.len()) as u64;
-        // If this machine is lost, the others show again whatever they have not heard of.
-        let relay = (self.warden.setting.ends.is_slurms && !rest.is_empty()).then(Relay::own).flatten();
-        let note = |count: usize| {
-            if relay.is_none() {
-                self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
-            }
-        };
-        let is_stopping = || self.warden.lock().signalled.is_some();
-        let outcome = match write_output_in_steps(rest, note, is_stopping) {
-            Err(Cut::Stalled(count)) => return self.cut_output(start + count as u64),
-            Err(Cut::Broken) if is_stopping() => {
-                return self.warden.with(|state| state.logic.is_output_cut = true);
-            }
-            Err(Cut::Broken) => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
-            Ok(()) if self.warden.folder.is_some() && !rest.is_empty() => {
-                sync_output().map_err(Ending::failed)
-            }
-            Ok(()) => Ok(()),
-        };
-        // SIGTERM leaves little time for a last checkpoint.
-        if let (Some(relay), Ok(())) = (relay, &outcome)
-            && let Err(why) = relay.await_delivery(is_stopping)
-        {
-            return self.warden.with(|state| state.logic.agreement.give_up(Ending::failed(why.to_owned())));
-        }
-        self.warden.with(|state| match outcome {
-            Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
-            Err(ending) => state.logic.agreement.end(ending),
-        });
     }
 
     fn rewrite(&self, all: &[restart::Rewrite]) -> Result<(), Over> {
@@ -417,6 +382,10 @@ impl Driver for Term {
             tell(&Up::Rewrite(self.incarnation.number, rewrite));
             self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))
         })
+    }
+
+    fn bar(&self, what: &str) -> Result<(), Over> {
+        super::logging::record(self, |_| vec![restart::Record::Irreversible(what.into())]).map(drop)
     }
 
     fn commit(&self) -> Result<Result<(), String>, Over> {

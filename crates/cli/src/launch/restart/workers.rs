@@ -225,6 +225,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let id = term.with(|state| state.logic.heritage.as_ref()?.undo.new_id())?;
                 warden::send(socket, &encode(&ToWorker::Id(id))).map_err(|_| Over)?
             }
+            FromWorker::AskOutputFile => {
+                let file = super::output::identity(term)?;
+                warden::send(socket, &encode(&ToWorker::OutputFile(file))).map_err(|_| Over)?
+            }
+            FromWorker::Gather(occasion) => match super::output::gather(term, id, occasion)? {
+                true => go()?,
+                false => warden::send(socket, &encode(&ToWorker::Again)).map_err(|_| Over)?,
+            },
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
@@ -241,13 +249,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 match worker.phase {
                     Phase::Unborn(_) => {
                         worker.phase = Phase::Restored;
-                        state
-                            .run
-                            .nodes
-                            .spool
-                            .iter()
-                            .filter(|_| id == WorkerId(0))
-                            .for_each(|it| it.note_restored());
+                        if let Some(spool) = state.run.nodes.spool.as_ref().filter(|_| id == WorkerId(0)) {
+                            let heritage = state.logic.heritage.as_ref();
+                            spool.note_restored(heritage.and_then(|it| it.manifest.rewrites.last()));
+                        }
                     }
                     _ => drop(go()),
                 }

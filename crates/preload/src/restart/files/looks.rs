@@ -49,6 +49,11 @@ fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
     })
 }
 
+/// The place of such a call's path among its arguments, if it has one.
+pub(super) fn place_of_path(call: SystemCall) -> Option<usize> {
+    manner_of(call).filter(|it| it.0 != Manner::List).map(|it| it.1)
+}
+
 /// Whether a call must be made by way of [`make`]. It follows no pointer.
 pub(super) fn concerns(call: SystemCall) -> bool {
     is_active() && manner_of(call).is_some() && (!runtime::inside() || is_deputy()) && !is_child()

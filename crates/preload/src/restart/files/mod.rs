@@ -7,12 +7,14 @@ mod claims;
 mod line;
 mod listings;
 mod looks;
+mod own_output;
 pub mod process_id;
 mod sleeps;
 mod stakes;
 mod writes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
+pub use own_output::gather_output;
 pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
 
@@ -47,6 +49,7 @@ static READERS: AtomicU64 = AtomicU64::new(0);
 impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
+        own_output::before(self);
         let make = |call: Self| {
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
@@ -61,7 +64,11 @@ impl SystemCall {
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call) || signalfd::concerns(call)
+    needs_care(call)
+        || is_walk(call)
+        || looks::concerns(call)
+        || own_output::concerns(call)
+        || signalfd::concerns(call)
 }
 
 /// To be told of each system call.

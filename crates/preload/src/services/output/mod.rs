@@ -460,6 +460,7 @@ pub fn is_duplicate(descriptor: c_int) -> bool {
 pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     flush_own();
+    files::gather_output(lockclock_sys::warden::Occasion::Spawn);
 }
 
 fn index_of(descriptor: c_int) -> Option<usize> {

@@ -1,0 +1,93 @@
+//! The calls by which a program looks at the file that takes its output. What waits for a checkpoint must be there first.
+//! A child may look too, and what it prints on another machine than `main`'s must keep its place.
+
+use super::line::query;
+use super::looks;
+use crate::base::context::{Flag, is_child, is_deputy};
+use crate::base::signal_set::Signals;
+use crate::base::system_call::{SystemCall, borrow};
+use crate::restart::{REVIVALS, is_active};
+use libc::*;
+use lockclock::runtime::{self, pause};
+use lockclock_sys::warden::{FromWorker, Occasion, ToWorker};
+use rustix::fs::{AtFlags, CWD, Stat, fstat, statat};
+use std::ffi::{OsStr, OsString};
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The calls that read or measure the descriptor in their first argument.
+const USES: [i64; 9] = [
+    SYS_read,
+    SYS_readv,
+    SYS_pread64,
+    SYS_preadv,
+    SYS_preadv2,
+    SYS_fstat,
+    SYS_lseek,
+    SYS_splice,
+    SYS_copy_file_range,
+];
+
+/// A file's name, device and inode.
+type Identity = (OsString, [u64; 2]);
+
+/// What the warden has said of the file, and after how many revivals. The output may go to another after each.
+static FILE: Mutex<Option<(u64, Option<Identity>)>> = Mutex::new(None);
+/// Whether this process has named the file, and so may have it open.
+static HAS_NAMED_IT: Flag = Flag::new();
+
+/// Whether a call must be made after [`before`], though it has no name.
+pub(super) fn concerns(call: SystemCall) -> bool {
+    HAS_NAMED_IT.get()
+        && (USES.contains(&call.number) || call.number == SYS_sendfile)
+        && (!runtime::inside() || is_deputy())
+        && !is_child()
+}
+
+/// To be told of a call before it is made. Its pointers must be private.
+pub(super) fn before(call: SystemCall) {
+    let is_on_it = || pause::forbidden(|| runtime::privately(|| is_on_output(call) == Some(true)));
+    if (looks::concerns(call) || concerns(call)) && Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_on_it) {
+        HAS_NAMED_IT.set(true);
+        gather_output(Occasion::Look);
+    }
+}
+
+/// Returns once all that has been printed has come as far as the occasion needs.
+pub fn gather_output(occasion: Occasion) {
+    let is_done = || matches!(query(&FromWorker::Gather(occasion)), ToWorker::Go);
+    let is_done = || pause::forbidden(|| runtime::privately(is_done));
+    while is_active() && !Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_done) {}
+}
+
+fn is_on_output(call: SystemCall) -> Option<bool> {
+    let (name, [device, inode]) = identity()?;
+    let (status, path) = subject(call)?;
+    // Each machine has its own number for the device of a shared file system.
+    let may_be_named_so = path.is_none_or(|it| it.file_name() == Path::new(&name).file_name());
+    Some(status.st_ino == inode && (status.st_dev == device || may_be_named_so))
+}
+
+/// What a call is made on, and by which name.
+fn subject(call: SystemCall) -> Option<(Stat, Option<&'static Path>)> {
+    let index = looks::place_of_path(call);
+    let file = call.arguments[usize::from(call.number == SYS_sendfile)] as RawFd;
+    let Some(path) = index.and_then(|it| call.text(it)).filter(|it| !it.is_empty()) else {
+        return Some((fstat((file >= 0).then(|| borrow(file))?).ok()?, None));
+    };
+    let directory = if index == Some(0) || file < 0 { CWD } else { borrow(file) };
+    Some((statat(directory, path, AtFlags::empty()).ok()?, Some(OsStr::from_bytes(path.to_bytes()).as_ref())))
+}
+
+fn identity() -> Option<Identity> {
+    let (mut known, revivals) = (FILE.lock().expect("never poisoned"), REVIVALS.load(Relaxed));
+    known.take_if(|it| it.0 != revivals);
+    let ask = || match query(&FromWorker::AskOutputFile) {
+        ToWorker::OutputFile(file) => (revivals, file),
+        _ => unreachable!("there is no other answer"),
+    };
+    known.get_or_insert_with(ask).1.clone()
+}
