@@ -65,8 +65,15 @@ pub struct Rules<'a> {
     pub needs_whole_lines: bool,
     /// The file that takes its output, if one does.
     pub output_file: Option<super::Destination<'a>>,
-    /// Whether the same command would empty that file.
+    /// Whether the same command would empty that file, or may empty one that is hidden.
     pub empties_output: bool,
+}
+
+impl Rules<'_> {
+    /// Whether the output may go to a file that cannot be seen from here, by way of another machine's `srun`.
+    pub fn is_output_hidden(&self) -> bool {
+        self.output_file.is_none() && self.empties_output
+    }
 }
 
 /// What the initiator tells the user.

@@ -44,17 +44,16 @@ impl Manifest {
 }
 
 impl OutputFile {
-    /// The record of an incarnation whose output goes to `destination`, once so many bytes have been `shown`. The `old` one is of
-    /// the same command, or of one that has been stopped.
+    /// The record of an incarnation whose output goes to `destination`, once so many bytes have been `shown`. The file of a head or of
+    /// `srun` `may_be_same` without proof: within one command, or if this machine cannot see it.
     pub(super) fn after(
         old: Option<Self>,
         destination: Option<Destination>,
         shown: u64,
-        is_same_command: bool,
+        may_be_same: bool,
     ) -> Option<Self> {
         let holds = |old: &Self| match destination {
-            // Only the first machine sees the file of `srun`.
-            _ if is_same_command => old.disks.is_none(),
+            _ if may_be_same => old.disks.is_none(),
             Some(it) => old.is(it) && !old.is_cut(it, shown),
             None => false,
         };

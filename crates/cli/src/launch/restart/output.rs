@@ -130,11 +130,9 @@ pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<bool,
 /// For a job that resumes: fails if its output would go on in a file that has lost what came before.
 pub fn check_file(term: &Term, manifest: &Manifest) -> Result<(), String> {
     let shown = term.warden.with(|it| it.logic.agreement.shown()).max(manifest.output_offset);
-    if term.place() > 0 || shown == 0 {
-        return Ok(());
-    }
-    let own = term.rules().output_file;
-    if own.is_none() && term.rules().empties_output {
+    // The machine that sees the file of `srun` need not be the one that conducts.
+    let own = term.rules().output_file.filter(|it| it.disks.is_none() || term.place() == 0);
+    if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {
         say(format_args!(
             "the output goes on after its first {shown} bytes; the file of srun cannot be seen from here, and has lost \
              those unless it was opened with >> or --open-mode=append"
