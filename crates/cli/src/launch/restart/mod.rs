@@ -12,7 +12,7 @@
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
-//! | `output` | what counts as shown, and whether its file still has that |
+//! | `output` | the output's file, for a program that looks at it and a job that resumes |
 //! | `relay`, `pipeline`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |

@@ -3,6 +3,8 @@
 //! There is one lock. Those who work for an incarnation wait on it in plain, blocking code, and every wait ends with
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
+mod showing;
+
 use super::folder::Folder;
 use super::network::Network;
 use super::run::Run;
@@ -303,7 +305,7 @@ impl Driver for Term {
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
             needs_whole_lines: setting.ends.is_slurms && super::relay::may_keep_lines(),
-            output_file: super::output::destination(&self.warden),
+            output_file: showing::destination(&self.warden),
             empties_output: setting.ends.is_emptied,
         }
     }
@@ -366,7 +368,7 @@ impl Driver for Term {
 
     fn show(&self, offset: u64, output: &[u8]) {
         if self.warden.streams == Streams::Own {
-            super::output::show(self, offset, output);
+            showing::show(self, offset, output);
         } else if !self.warden.lock().logic.is_output_cut {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
             pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
@@ -385,7 +387,10 @@ impl Driver for Term {
     }
 
     fn bar(&self, what: &str) -> Result<(), Over> {
-        super::logging::record(self, |_| vec![restart::Record::Irreversible(what.into())]).map(drop)
+        // Its lock keeps this warden to one change at a time.
+        let recorder = self.with(|state| state.run.workers.recorder.clone())?;
+        let recorder = recorder.lock().expect("a panic aborts");
+        complete(self.log(recorder.interval, vec![restart::Record::Irreversible(what.into())]))
     }
 
     fn commit(&self) -> Result<Result<(), String>, Over> {
