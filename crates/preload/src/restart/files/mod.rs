@@ -19,7 +19,7 @@ pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
 
 use super::{
-    close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
+    close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
@@ -58,7 +58,9 @@ impl SystemCall {
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
-        if is_walk(self) { folders::follow(self, make) } else { make(self) }
+        let result = if is_walk(self) { folders::follow(self, make) } else { make(self) };
+        // SAFETY: it has succeeded.
+        result.inspect(|_| unsafe { inodes::renumber(self) })
     }
 }
 
@@ -69,6 +71,7 @@ pub fn concerns(call: SystemCall) -> bool {
         || looks::concerns(call)
         || own_output::concerns(call)
         || signalfd::concerns(call)
+        || inodes::concerns(call)
 }
 
 /// To be told of each system call.
@@ -165,14 +168,14 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
-            Some(Verdict::MayBeMade) => marked = None,
+            Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        let mut result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
         if let Some(write) = write {
-            runtime::privately(|| write.conclude(result));
+            result = runtime::privately(|| write.conclude(result));
         }
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));
