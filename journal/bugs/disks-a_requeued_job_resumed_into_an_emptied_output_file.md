@@ -4,4 +4,4 @@
 - **Showed as** status 0, and a `slurm-N.out` without all that had been printed before the checkpoint.
 - **Cause.** A file counted as emptied only if it was quite empty and not open for appending. Slurm opens it with `O_TRUNC | O_APPEND`, and a script may print first.
 - **Fix.** The checkpoint has a least length and the first line, and `--resume` refuses a file that lacks either ([1760](../1760-what-counts-as-shown.md)).
-- **Test.** `but_not_into_a_file_that_has_lost_its_output`, and `tests/privileged/disks/1_job_that_slurm_requeues_resumes_into_an_emptied_output_file`.
+- **Test.** `but_not_into_a_file_that_has_lost_its_output`.
