@@ -107,8 +107,8 @@ pub enum FromWorker {
     Contending(Contest),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
-    /// The program has asked for its process id, and must keep that. Answered by [`ToWorker::Go`].
-    KnowsId,
+    /// The program has asked for its process id, and must keep this. Answered by [`ToWorker::Go`].
+    KnowsId(i32),
     /// It is `main`, has been brought back, and has this process id. Answered by [`ToWorker::Go`].
     OffersId(i32),
     /// Answered by [`ToWorker::Id`].
@@ -207,7 +207,7 @@ pub enum ToWorker {
 }
 
 /// How likely it is that a child's failure is due to a SIGTERM that comes at about that time.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Suspicion {
     /// Its status may as well be its answer. The checkpoint before is the safer one, if the job can go back to that.
     Slight,
@@ -215,6 +215,10 @@ pub enum Suspicion {
     Brief,
     /// No checkpoint may keep it.
     Strong,
+    /// The end of another program's socket. It is as a brief one, and counts too if only the job's command has the signal.
+    Closed,
+    /// The end of another program's pipe, or a child's death by SIGTERM. It is as a strong one, and counts then too.
+    Ended,
 }
 
 impl Suspicion {

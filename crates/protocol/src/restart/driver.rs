@@ -152,6 +152,12 @@ pub trait Driver {
         unreachable!("this driver's output is no file")
     }
 
+    /// Returns once it is too late for a SIGTERM to have caused an end, of a child or a pipe, that the checkpoint has.
+    /// If one comes before, that is an obstacle.
+    fn outwait_sigterm(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// Writes to this machine's disk, if the job has `--data`.
     fn keep(&self, entry: Entry) -> Result<(), String>;
 
@@ -237,6 +243,11 @@ pub trait Host {
 
     /// Fails if the workers in these shares could not be brought back here, though the files were put back. None has been yet.
     fn check_workers(&self, _heritage: &Heritage, _shares: &[Arc<Share>]) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    /// Fails if another program has come to use those files since they were verified. The checkpoint may have taken long to copy.
+    fn confirm(&self, _heritage: &Heritage) -> Result<(), Failure> {
         Ok(())
     }
 

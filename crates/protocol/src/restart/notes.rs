@@ -80,7 +80,9 @@ pub enum Order {
     Verify(Vec<Attempt>),
     /// Get what you must hold of the checkpoint.
     Recover,
-    /// Put your files back.
+    /// See that no other program has changed or opened your files meanwhile.
+    Confirm,
+    /// Put them back.
     Undo,
     /// Start your nodes, and load the checkpoint's pages.
     Launch,
@@ -135,6 +137,8 @@ pub struct Report {
     pub room: u64,
     /// Those of the files that the job has written for which it answers.
     pub files: Lengths,
+    /// Likewise.
+    pub premises: super::Premises,
     /// As in [`State::unmade`](super::State::unmade).
     pub unmade: Vec<Attempt>,
     /// As in [`State::has_parted`](super::State::has_parted).
@@ -182,6 +186,8 @@ pub struct Manifest {
     pub input: Digest,
     /// The files that the job had written: with `--data` all, and otherwise those on machines' own disks.
     pub files: Lengths,
+    /// With `--data`: what a job that resumes must not have changed.
+    pub premises: super::Premises,
     /// In the last one, how the program ended.
     pub ending: Option<Ending>,
     /// If it ended badly in a job with `--data`: the checkpoint before, which is kept for `--resume`.

@@ -10,6 +10,7 @@ use super::{Burst, BurstEnd, CheckpointId, Look, Question, Stamp};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::ops::Range;
@@ -33,6 +34,21 @@ pub struct Length {
     pub bytes: u64,
     /// The job has made the file or rewritten it, so it is no log that others add to.
     pub is_own: bool,
+    /// With `--data`: what it held.
+    pub version: Option<Version>,
+}
+
+impl Length {
+    /// Adds what another machine has found. One may have looked before the other had flushed its writes.
+    pub(super) fn join(&mut self, other: Self) {
+        let age = |it: &Self| it.version.map(|version| (version.length, version.modified));
+        self.version = match age(self).cmp(&age(&other)) {
+            Ordering::Less => other.version,
+            Ordering::Equal => self.version.filter(|own| other.version.is_some_and(|it| it.is_like(own))),
+            Ordering::Greater => self.version,
+        };
+        (self.bytes, self.is_own) = (self.bytes.max(other.bytes), self.is_own || other.is_own);
+    }
 }
 
 /// Those of some names.
@@ -272,8 +288,8 @@ pub enum Record {
     Unlocked(Lock),
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
-    /// A threads program has asked for its process id. This outlasts every checkpoint.
-    KnowsId,
+    /// A threads program has asked for its process id, which is this. It outlasts every checkpoint.
+    KnowsId(i32),
     /// Its `main` has been brought back with this one.
     NewId(i32),
     /// The offset of a descriptor that the job's command was given, by its number.
@@ -318,6 +334,10 @@ pub enum Record {
     Won(Attempt),
     /// A worker's working directory had this name and this inode.
     Workplace(OsString, u64, Seen),
+    /// What the command with this [boot](super::Peer::boot) gives a worker, encoded. This outlasts every checkpoint.
+    Surroundings(u64, Arc<ByteBuf>),
+    /// This rank, or `main`, has first been started by that command. So does this.
+    Began(WorkerId, u64),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -358,10 +378,16 @@ impl Record {
             | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::KnowsId | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
+            Self::Surroundings(..) | Self::Began(..) => None,
+            Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
+    }
+
+    /// Whether it is kept as it is when a later checkpoint is whole.
+    fn lasts(&self) -> bool {
+        matches!(self, Self::KnowsId(_) | Self::Renumbered(_) | Self::Surroundings(..) | Self::Began(..))
     }
 
     pub(super) fn unwrapped(&self) -> &Self {
@@ -391,9 +417,9 @@ impl UndoLog {
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (interval, record) in self.0.extract_if(.., |(interval, it)| {
-            *interval < checkpoint && !matches!(it, Record::KnowsId | Record::Renumbered(_))
-        }) {
+        for (interval, record) in
+            self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !it.lasts())
+        {
             match record {
                 Record::Spared(place) => _ = spared.insert(place, interval),
                 Record::Remade(place, _) => _ = spared.remove(&place),
@@ -473,9 +499,9 @@ impl UndoLog {
         self.records().filter_map(stash_of).collect()
     }
 
-    /// Whether it has a [`Record::KnowsId`].
-    pub fn knows_id(&self) -> bool {
-        self.records().any(|it| matches!(it, Record::KnowsId))
+    /// The process id that the program [knows](Record::KnowsId).
+    pub fn known_id(&self) -> Option<i32> {
+        self.records().rev().find_map(|it| if let Record::KnowsId(id) = it { Some(*id) } else { None })
     }
 
     /// The process id that the program is to take, now that it has gone back.

@@ -20,6 +20,7 @@ pub mod looks;
 mod names;
 pub mod own;
 mod owners;
+pub mod premises;
 mod recorder;
 mod room;
 mod sight;
@@ -32,6 +33,7 @@ mod undoing;
 mod users;
 mod versions;
 mod workplaces;
+pub mod written;
 
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};
