@@ -12,6 +12,7 @@ mod options;
 mod shortage;
 mod status;
 mod terminal;
+mod threads;
 mod top;
 mod units;
 

@@ -12,6 +12,7 @@ use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::ssh;
 use crate::launch::setting::FIRST_PORTS;
 use crate::options::{self, Consistency};
+use crate::threads;
 use lockclock_marking::policy::Sharing;
 use lockclock_node::control;
 use lockclock_node::seal::random;
@@ -22,7 +23,6 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::process::Child;
 use std::sync::mpsc::{self, Receiver};
-use std::thread;
 use std::time::{Duration, Instant};
 
 /// The options of `doctor`.
@@ -129,7 +129,7 @@ impl Examined {
         let mut ssh = ssh::start(name, "examine", ssh::patience(Duration::ZERO))?;
         let stdout = ssh.stdout.take().expect("it is a pipe");
         let (sender, answers) = mpsc::channel();
-        thread::spawn(move || ssh::messages(stdout).try_for_each(|findings| sender.send(findings)).is_ok());
+        threads::spawn(move || ssh::messages(stdout).try_for_each(|findings| sender.send(findings)).is_ok());
         Ok(Self { name: name.into(), address, ssh, answers, findings: Vec::new() })
     }
 

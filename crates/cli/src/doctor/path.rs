@@ -1,11 +1,11 @@
 //! The checks of the network from one machine to the next.
 
 use super::Finding;
+use crate::threads;
 use crate::units::show_time;
 use lockclock_node::net::{MAX_MTU, header_bytes, route_mtu};
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::thread;
 use std::time::{Duration, Instant};
 
 /// Echoes that are timed.
@@ -24,8 +24,8 @@ pub type Mark = [u8; 16];
 /// Listens as a node would, and echoes until the process ends.
 pub fn listen(address: SocketAddr, mark: Mark) -> io::Result<()> {
     let (socket, listener) = (UdpSocket::bind(address)?, TcpListener::bind(address)?);
-    thread::spawn(move || listener.incoming().for_each(drop));
-    thread::spawn(move || {
+    threads::spawn(move || listener.incoming().for_each(drop));
+    threads::spawn(move || {
         let mut buffer = [0; MAX_MTU];
         while let Ok((length, from)) = socket.recv_from(&mut buffer) {
             if buffer[..length].starts_with(&mark) {

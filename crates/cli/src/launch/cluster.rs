@@ -3,11 +3,11 @@
 use super::slurm;
 use crate::options::RunOptions;
 use crate::terminal::BadOption;
+use crate::threads;
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
-use std::thread;
 
 /// Machines emulated when neither `--nodes` nor `--hosts` is given.
 const DEFAULT_MACHINES: u16 = 3;
@@ -155,7 +155,7 @@ fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
         })?;
         Ok(Host { name, network_name, ip })
     };
-    let lookups: Vec<_> = names.into_iter().map(|pair| thread::spawn(move || look_up(pair))).collect();
+    let lookups: Vec<_> = names.into_iter().map(|pair| threads::spawn(move || look_up(pair))).collect();
     let found = lookups.into_iter().map(|lookup| lookup.join().expect("a panic aborts"));
     let hosts = found.collect::<anyhow::Result<Vec<Host>>>()?;
     let alike = hosts.iter().all(|host| host.ip.is_ipv4() == hosts[0].ip.is_ipv4());

@@ -23,7 +23,7 @@ pub mod signals;
 mod slurm;
 mod startup;
 mod stdin;
-mod stopwatch;
+pub mod stopwatch;
 mod supervisor;
 mod surroundings;
 mod trace;

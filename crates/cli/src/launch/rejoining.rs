@@ -9,6 +9,7 @@
 use super::setting::Setting;
 use super::{restart, turns};
 use crate::terminal::say;
+use crate::threads;
 use anyhow::Context;
 use lockclock_node::enquiry::Enquiry;
 use lockclock_node::seal::fingerprint;
@@ -153,10 +154,7 @@ fn knock(addresses: &[SocketAddr]) -> Vec<Option<bool>> {
         Ok(_) => Some(true),
         Err(error) => (error.kind() == ErrorKind::ConnectionRefused).then_some(false),
     };
-    thread::scope(|scope| {
-        let knocks = Vec::from_iter(addresses.iter().map(|address| scope.spawn(move || knock(address))));
-        knocks.into_iter().map(|it| it.join().expect("a panic aborts")).collect()
-    })
+    threads::side_by_side(addresses, knock)
 }
 
 fn listen(setting: &Setting, machine: u16) -> anyhow::Result<io::Result<Enquirer>> {

@@ -8,6 +8,7 @@
 //! - It is a second Ctrl-C, or SIGQUIT.
 
 use super::event::Interrupted;
+use crate::threads;
 use lockclock_sys::user_signal::{self, DELAY, UserSignal, is_ignored};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
@@ -107,7 +108,7 @@ pub fn start(adjourns: bool) {
     let is_taken = |&signal: &i32| signal != SIGTERM || !adjourns;
     let taken = Vec::from_iter(user_signal::PASSED.into_iter().chain([SIGQUIT]).filter(is_taken));
     user_signal::block_only(&taken);
-    thread::spawn(move || {
+    threads::spawn(move || {
         loop {
             take(UserSignal::wait(&taken));
         }
@@ -139,7 +140,7 @@ pub fn note_stage(stage: Stage) {
         && let Some(signal) = cause_of(status)
     {
         // Natively a program that a signal has killed does not wait for the reader of its output.
-        thread::spawn(move || {
+        threads::spawn(move || {
             while !comes_true(PATIENCE, |state| state.stage != stage) {
                 if is_full() {
                     return interrupt(signal);
@@ -152,7 +153,7 @@ pub fn note_stage(stage: Stage) {
 /// Says that a signal has killed a worker whose death ends the job. If it was sent here too, nobody is to wait long for that end,
 /// which a machine that has frozen would hold up.
 pub fn note_killed(signal: i32) {
-    thread::spawn(move || {
+    threads::spawn(move || {
         thread::sleep(PATIENCE);
         if state().received.contains_key(&signal) {
             interrupt(signal);
@@ -211,7 +212,7 @@ fn take(signal: UserSignal) {
         Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
         _ => {
             change(|state| state.undecided += 1);
-            thread::spawn(move || {
+            threads::spawn(move || {
                 if !reaches_program(signal) {
                     interrupt(number);
                 }

@@ -3,6 +3,7 @@
 //! What the program does not read belongs to whoever reads next, such as a shell's loop. So a file is read without moving
 //! its offset, and the first piece of a pipe or socket is only looked at, until the program has taken all of that.
 
+use crate::threads;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, fcntl_getfl, fstat, seek, tell};
 use rustix::io::Errno;
@@ -67,7 +68,7 @@ pub fn has_producer() -> bool {
 pub fn drain() {
     if has_producer() {
         // After an error there is nothing more to hold `srun` up.
-        std::thread::spawn(|| {
+        threads::spawn(|| {
             let mut buffer = vec![0; 1 << 16];
             while let Ok(1..) = patiently(|| rustix::io::read(io::stdin(), &mut buffer[..])) {}
         });

@@ -7,11 +7,11 @@ pub mod socket;
 mod text;
 
 use crate::terminal::print;
+use crate::threads;
 use anyhow::bail;
 use picture::{Picture, State};
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
 
 /// Once one launcher has answered, how long the others get. They may be stopped.
@@ -59,7 +59,7 @@ impl Choice {
         let (sender, answers) = mpsc::channel();
         for name in self.sockets()? {
             let sender = sender.clone();
-            thread::spawn(move || socket::ask(&name).map(|picture| sender.send(picture).is_ok()));
+            threads::spawn(move || socket::ask(&name).map(|picture| sender.send(picture).is_ok()));
         }
         drop(sender);
         let mut jobs = BTreeMap::<_, Vec<Picture>>::new();

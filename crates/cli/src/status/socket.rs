@@ -4,6 +4,7 @@
 //! that the other is the same user, and the name ends in a random part, so nobody can take it first.
 
 use super::picture::Picture;
+use crate::threads;
 use lockclock_node::seal::{fingerprint, random};
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
@@ -36,7 +37,7 @@ pub fn listen(job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Re
     let (user, salt) = (geteuid().as_raw(), u64::from_le_bytes(random()));
     let name = format!("lockclock/{user}/{}/{salt:016x}", label(job));
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
-    thread::spawn(move || listener.incoming().flatten().filter(may_ask).for_each(accept));
+    threads::spawn(move || listener.incoming().flatten().filter(may_ask).for_each(accept));
     Ok(name)
 }
 
@@ -57,7 +58,7 @@ impl Lasting {
         let mut bound = bind_unless_own(&name)?;
         let listener = Arc::new(Mutex::new(bound.as_ref().map(UnixListener::try_clone).transpose()?));
         let place = Arc::downgrade(&listener);
-        thread::spawn(move || {
+        threads::spawn(move || {
             while bound.is_none() {
                 thread::sleep(RETRY_GAP);
                 let place = place.upgrade()?;
@@ -111,11 +112,22 @@ pub fn answer(askers: Vec<UnixStream>, picture: &Picture) {
 
 /// The same for a picture that has been encoded.
 pub fn send(askers: Vec<UnixStream>, json: Vec<u8>) {
-    thread::spawn(move || {
-        for mut asker in askers {
-            let _ = asker.set_write_timeout(Some(PATIENCE)).and_then(|()| asker.write_all(&json));
-        }
+    let answer = Arc::new((askers, json));
+    let own = answer.clone();
+    let waiter = threads::spawn_within(Duration::ZERO, move || {
+        write_to_all(&own.0, &own.1, |asker| asker.set_write_timeout(Some(PATIENCE)))
     });
+    if waiter.is_err() {
+        // Only a very large picture does not fit into the socket.
+        write_to_all(&answer.0, &answer.1, |asker| asker.set_nonblocking(true));
+    }
+}
+
+/// An asker that has gone, or that is slower than `limit` allows, gets no whole picture and says so itself.
+fn write_to_all(askers: &[UnixStream], json: &[u8], limit: impl Fn(&UnixStream) -> io::Result<()>) {
+    for mut asker in askers {
+        let _ = limit(asker).and_then(|()| asker.write_all(json));
+    }
 }
 
 /// The sockets of this user's launchers on this machine, or those of one job. Root sees everybody's.

@@ -5,6 +5,7 @@
 
 use super::output::Stream;
 use crate::terminal::say;
+use crate::threads;
 use lockclock_node::control;
 use lockclock_sys::descendants::{children, children_of, end_descendants, numbered};
 use lockclock_sys::spool::{is_spool, path_of};
@@ -228,7 +229,7 @@ pub fn send() -> anyhow::Result<u8> {
             thread::sleep(SPOOL_POLL);
         }
     }
-    let errors = thread::spawn(|| copy(io::stderr(), Stream::Err));
+    let errors = threads::spawn(|| copy(io::stderr(), Stream::Err));
     let outcome = copy(io::stdin(), Stream::Out).and_then(|()| errors.join().expect("a panic aborts"));
     // There is nowhere to tell of a failure. The children find their output closed.
     Ok(u8::from(outcome.is_err()))

@@ -13,6 +13,7 @@ use crate::launch::event::News;
 use crate::launch::signals;
 use crate::launch::surroundings::Surroundings;
 use crate::status::socket;
+use crate::threads;
 use anyhow::bail;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;
@@ -167,7 +168,7 @@ pub fn serve() -> anyhow::Result<u8> {
         (Arc::new(Head { input: gauge.clone(), leftovers: Mutex::default() }), slots.start == 0);
     let mut nodes = Local::start(slots, &program, environment, style, input, head.clone())?;
     let ((inputs, to_feed), fed) = (mpsc::channel(), gauge.clone());
-    thread::spawn(move || feed(writer, &fed, &to_feed));
+    threads::spawn(move || feed(writer, &fed, &to_feed));
     let is_busy = Arc::new(AtomicBool::new(true));
     let busy = is_busy.clone();
     let close = move |nodes: Local| {
@@ -193,7 +194,7 @@ pub fn serve() -> anyhow::Result<u8> {
                 nodes.spare_children();
                 // A child may read on, so the head does not hang up until the relay has closed.
                 if has_input {
-                    thread::spawn(move || pass_input_on(messages, &inputs, &is_busy));
+                    threads::spawn(move || pass_input_on(messages, &inputs, &is_busy));
                     return Ok(close(nodes).map(|()| 0)?);
                 }
             }

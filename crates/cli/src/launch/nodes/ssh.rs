@@ -10,6 +10,7 @@ use crate::launch::setting::Setting;
 use crate::launch::stdin::{self, Appetite};
 use crate::launch::stopwatch::Stopwatch;
 use crate::launch::surroundings::Surroundings;
+use crate::threads;
 use anyhow::Context;
 use lockclock_node::control::{self, Order};
 use lockclock_node::version::Version;
@@ -205,7 +206,7 @@ impl Remote {
                 patience,
             };
             outbox.send(Some(Down::Start(Box::new(start)))).expect("its receiver is here");
-            thread::spawn(move || {
+            threads::spawn(move || {
                 queued.iter().map_while(|down| down).try_for_each(|down| control::send(&mut stdin, &down))
             });
             let is_closed = Arc::<AtomicBool>::default();
@@ -217,12 +218,12 @@ impl Remote {
                 outbox: outbox.clone(),
                 is_closed: is_closed.clone(),
             };
-            let reader = thread::spawn(move || listener.listen(stdout, stderr));
+            let reader = threads::spawn(move || listener.listen(stdout, stderr));
             remote.connections.push(Connection { ssh, outbox, reader, is_closed });
         }
         if has_readable_input {
             let first = remote.connections[0].outbox.clone();
-            thread::spawn(move || forward_input(&first, &may_send_input));
+            threads::spawn(move || forward_input(&first, &may_send_input));
         }
         Ok(remote)
     }
@@ -272,7 +273,7 @@ struct Listener {
 impl Listener {
     /// Gives the connection, if the output of children follows on it.
     fn listen(self, mut stdout: ChildStdout, stderr: ChildStderr) -> Option<ChildStdout> {
-        let complaints = thread::spawn(|| io::read_to_string(stderr).unwrap_or_default());
+        let complaints = threads::spawn(|| io::read_to_string(stderr).unwrap_or_default());
         let (mut heard, mut left) = (false, None);
         for message in messages(&mut stdout) {
             heard = true;
@@ -314,7 +315,7 @@ impl Listener {
             answer
         });
         let outbox = self.outbox.clone();
-        thread::spawn(move || {
+        threads::spawn(move || {
             let mut json = Vec::new();
             // An asker that gets no picture, or part of one, takes the job not to be running.
             let _ = answer.and_then(|mut answer| answer.read_to_end(&mut json));

@@ -4,6 +4,7 @@
 //! sent to it. So the far end speaks every second, and asks its own kernel whether that is being sent again in vain.
 
 use crate::launch::stopwatch::Stopwatch;
+use crate::threads;
 use lockclock_sys::descendants::end_descendants;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -25,14 +26,14 @@ impl Tether {
         let has_heard = Arc::<AtomicBool>::default();
         if let Some(ports) = env::var("SSH_CONNECTION").ok().as_deref().and_then(ports) {
             // A beat waits for as long as output does, so it has a thread of its own.
-            thread::spawn(move || {
+            threads::spawn(move || {
                 loop {
                     thread::sleep(BEAT_GAP);
                     beat();
                 }
             });
             let has_heard = has_heard.clone();
-            thread::spawn(move || watch(&has_heard, ports, patience));
+            threads::spawn(move || watch(&has_heard, ports, patience));
         }
         Self { has_heard }
     }

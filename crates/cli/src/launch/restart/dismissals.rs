@@ -7,12 +7,13 @@
 
 use super::state::{Term, Warden};
 use crate::launch::cluster::Role;
+use crate::threads;
 use lockclock_protocol::restart::Peer;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{env, fs, io, thread};
+use std::{env, fs, io};
 use tracing::debug;
 
 const FOLDER: &str = ".config/lockclock/dismissed";
@@ -29,7 +30,7 @@ fn note_for(warden: &Warden, peer: Peer) -> Option<PathBuf> {
 pub fn announce(term: &Term) {
     let number = term.incarnation.number;
     for note in term.incarnation.silent.iter().filter_map(|&peer| note_for(&term.warden, peer)) {
-        thread::spawn(move || {
+        threads::spawn(move || {
             write(&note, number)
                 .unwrap_or_else(|error| debug!(?note, "that task will fail the step: {error}"))
         });
@@ -52,7 +53,7 @@ fn write(note: &std::path::Path, number: u32) -> io::Result<()> {
 pub fn is_dismissed(warden: &Warden) -> bool {
     let Some(note) = note_for(warden, warden.me) else { return false };
     let (sender, found) = mpsc::channel();
-    thread::spawn(move || {
+    threads::spawn(move || {
         let number = fs::read_to_string(&note).ok().and_then(|text| text.parse::<u32>().ok());
         fs::remove_file(&note).unwrap_or_else(|error| debug!(?note, "it is not removed: {error}"));
         sender.send(number)

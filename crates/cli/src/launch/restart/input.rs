@@ -5,6 +5,7 @@ use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::ends::InputFile;
 use crate::launch::stdin::{self, Appetite};
+use crate::threads;
 use lockclock_protocol::restart::{Driver, Note, Over, Rest, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -45,7 +46,7 @@ fn delayed(take: impl Fn(usize, &[u8], Rest) + Send + 'static) -> impl Fn(usize,
     let (is_signalled, (sender, pieces)) =
         (Arc::<AtomicBool>::default(), mpsc::channel::<(Instant, _, Vec<u8>, _)>());
     signal_hook::flag::register(SIGTERM, is_signalled.clone()).expect("it can be handled");
-    thread::spawn(move || {
+    threads::spawn(move || {
         for (came, offset, bytes, rest) in pieces {
             thread::sleep(SIGNALLING_TIME.saturating_sub(came.elapsed()));
             if !is_signalled.load(Relaxed) {
@@ -59,7 +60,7 @@ fn delayed(take: impl Fn(usize, &[u8], Rest) + Send + 'static) -> impl Fn(usize,
 }
 
 fn read_on(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
-    thread::spawn(move || {
+    threads::spawn(move || {
         let (mut buffer, mut offset) = (vec![0; PIECE_BYTES], 0);
         let rest = loop {
             match stdin::read(&mut buffer, appetite) {
@@ -185,7 +186,7 @@ fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
     let feed = Feed { position, is_starving: false, pipe: Some(reader.try_clone()?), file: None };
     let _ = term.with(|state| state.run.workers.feed = feed);
     let term = term.clone();
-    thread::spawn(move || {
+    threads::spawn(move || {
         let outcome = fill(&term, &writer);
         // If the input is not at its end, `main` must be dead before the pipe says that it is.
         if outcome.is_err() {

@@ -7,6 +7,7 @@
 //! Why it is safe. A birth is in its ring before the new process runs, and so before any signal of that. A process is called
 //! a stranger only if every such thread has been followed from its first child on, and no ring has ever been full.
 
+use crate::threads;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
@@ -15,7 +16,6 @@ use std::os::fd::{FromRawFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread;
 use std::time::{Duration, Instant};
 use tracing::debug;
 
@@ -65,7 +65,7 @@ impl Lineage {
             Ok(rings) => {
                 known.followed.insert(thread, rings.clone());
                 let lineage = self.clone();
-                thread::spawn(move || lineage.keep_up(thread, &rings));
+                threads::spawn(move || lineage.keep_up(thread, &rings));
             }
             Err(error) => {
                 debug!("the program's children are not followed: {error}");

@@ -4,6 +4,7 @@
 //! When one of those breaks, the incarnation has failed.
 
 use crate::launch::setting::Setting;
+use crate::threads;
 use anyhow::Context;
 use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
@@ -97,7 +98,7 @@ impl Network {
         let listener = TcpListener::bind(address)?;
         let (network, serve, strangers) =
             (Arc::new(self.clone()), Arc::new(serve), Arc::<Strangers>::default());
-        thread::spawn(move || {
+        threads::spawn(move || {
             for stream in listener.incoming() {
                 let Ok(stream) = stream.map(Arc::new) else {
                     thread::sleep(ACCEPT_GAP);
@@ -106,7 +107,7 @@ impl Network {
                 strangers.add(stream.clone(), MAX_STRANGERS + 2 * network.addresses.len());
                 let (network, serve, known, own) =
                     (network.clone(), serve.clone(), strangers.clone(), stream.clone());
-                let spawned = thread::Builder::new().spawn(move || {
+                let spawned = threads::spawn_within(2 * network.timeout, move || {
                     let sealed = network.accept(machine, own.clone());
                     known.remove(&own);
                     let Ok(mut sealed) = sealed else { return };
@@ -143,7 +144,7 @@ impl Network {
     /// A way to send beats to a machine. Each may connect anew, and those that have waited for that in vain are dropped.
     pub fn beats_to(&self, machine: u16) -> Sender<Beat> {
         let (network, (sender, beats)) = (self.clone(), mpsc::channel());
-        thread::spawn(move || {
+        threads::spawn(move || {
             let mut stream = None;
             while let Ok(beat) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
@@ -161,7 +162,7 @@ impl Network {
     /// A way to send notes to a machine. `fail` is called if one may have been lost.
     pub fn notes_to(&self, machine: u16, first: Beat, fail: impl FnOnce() + Send + 'static) -> Sender<Note> {
         let (network, (sender, notes)) = (self.clone(), mpsc::channel());
-        thread::spawn(move || network.carry(machine, first, notes).map_err(|_| fail()));
+        threads::spawn(move || network.carry(machine, first, notes).map_err(|_| fail()));
         sender
     }
 

@@ -23,6 +23,7 @@ use crate::launch::supervisor::{Finding, Supervisor};
 use crate::launch::trace::Group;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
+use crate::threads;
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Ending, Exit, Mode};
@@ -36,7 +37,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 /// The running nodes.
 pub struct Running {
@@ -91,7 +92,7 @@ impl Running {
         user_signals::announce_by(sender.clone());
         let local = Arc::new(Mutex::new(Some(local)));
         let (own, borrowed, watched) = (setting.clone(), Borrowed(local.clone()), term.clone());
-        let supervisor = Some(thread::spawn(move || {
+        let supervisor = Some(threads::spawn(move || {
             let supervisor = Supervisor::new(&own, plan.addresses, Box::new(borrowed));
             let watch = |picture| {
                 let json = serde_json::to_string(&picture).expect("a picture can be encoded");
