@@ -86,6 +86,8 @@ pub struct Agreement {
     lapses: Lapses,
     /// The machines that are known never to come back.
     gone: BTreeSet<u16>,
+    /// Whether the job is to go on from its machines' disks.
+    pub(super) is_resuming: bool,
     /// When this member first found a part of the checkpoint missing, and the machines that may have it.
     lacking_since: Option<Duration>,
     awaited: BTreeSet<Peer>,
@@ -140,7 +142,7 @@ impl Agreement {
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { promise, name, vote, nomination, shown, ending, .. } = &self.own;
         // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
-        let listeners = if name.is_none() && self.own.from.machine == 0 { self.heard.len() } else { 0 };
+        let listeners = if name.is_none() && self.is_first(self.own.from.machine) { self.heard.len() } else { 0 };
         let silent = vote.as_ref().map(|it| it.silent.clone());
         (*promise, *name, silent, *nomination, *shown, ending.is_some(), listeners)
     }
@@ -206,7 +208,7 @@ impl Agreement {
         if is_other_job || self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
             return;
         }
-        if beat.from.machine == 0 {
+        if self.is_first(beat.from.machine) {
             self.own.promise.get_or_insert(beat.from);
         }
         if let Some(theirs) = &beat.current {
@@ -235,6 +237,15 @@ impl Agreement {
     /// Notes that a machine is out of the job for good. Its beats no longer count, and it is not waited for.
     pub fn note_gone(&mut self, machine: u16) {
         self.gone.insert(machine);
+        if self.is_first(self.own.from.machine) {
+            self.own.promise.get_or_insert(self.own.from);
+        }
+    }
+
+    /// Whether a job may form without so many of its machines. One that resumes may lack only one, since two may be all that
+    /// were left of the job, and the disks of the rest be out of date.
+    pub fn may_form_without(absent: usize, machines: u16, is_resuming: bool) -> bool {
+        2 * absent < machines.into() && (absent <= 1 || !is_resuming)
     }
 
     /// Notes that this warden runs. Time for which it was suspended is nobody's silence: the whole job may have been.
@@ -303,6 +314,13 @@ impl Agreement {
         let witness = self.witness().filter(|&it| it == self.own.from || self.gap(it, now) < self.timeout);
         let heard = self.members().len() - self.silent(now).len() + usize::from(witness.is_some());
         self.current().is_some() && self.is_majority(heard)
+    }
+
+    /// Whether a majority may be heard again, given which machines are known to have no warden.
+    pub fn may_regain_majority(&self, has_no_warden: impl Fn(u16) -> bool, now: Duration) -> bool {
+        let may_live =
+            |peer: &Peer| *peer == self.own.from || self.may_come_back(*peer, now) && !has_no_warden(peer.machine);
+        self.is_majority(self.voters().filter(may_live).count())
     }
 
     /// The spare that breaks a tie, once every member is known to have nominated it.
@@ -395,9 +413,16 @@ impl Agreement {
                 .find(|beat| beat.from.machine == machine && beat.promise == Some(self.own.from))
                 .map(|beat| beat.from)
         };
-        if let Some(members) = (0..self.machines).map(promised).collect() {
+        if Self::may_form_without(self.gone.len(), self.machines, self.is_resuming)
+            && let Some(members) = (0..self.machines).filter(|it| !self.gone.contains(it)).map(promised).collect()
+        {
             self.enter(&Incarnation::first(members), now);
         }
+    }
+
+    /// Whether a machine is the one to found the job. Each warden promises only once, so two cannot both have a majority.
+    fn is_first(&self, machine: u16) -> bool {
+        (0..machine).all(|it| self.gone.contains(&it))
     }
 
     fn enter(&mut self, incarnation: &Incarnation, now: Duration) {

@@ -102,7 +102,7 @@ pub struct Incarnation {
 }
 
 impl Incarnation {
-    /// The first, on every machine.
+    /// The first, on every machine that has started.
     pub fn first(members: Vec<Peer>) -> Self {
         let founder = members[0];
         Self { heirs: members.clone(), members, founder, origin: founder.boot, ..Self::default() }

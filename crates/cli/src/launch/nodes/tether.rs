@@ -14,6 +14,8 @@ use std::{env, fs, thread};
 
 /// How often either end says that it is there.
 pub const BEAT_GAP: Duration = Duration::from_secs(1);
+/// The longest that TCP waits between two tries.
+const MAX_BACKOFF: Duration = Duration::from_secs(120);
 
 /// Watches the connection by which this process was started.
 pub struct Tether {
@@ -22,7 +24,8 @@ pub struct Tether {
 
 impl Tether {
     /// Kills all that this process has started, and exits, once the head has been out of reach for `patience`.
-    pub fn new(patience: Duration, beat: fn()) -> Self {
+    /// The time does not count in which the job itself `is_waiting` for the network.
+    pub fn new(patience: Duration, beat: fn(), is_waiting: impl Fn() -> bool + Send + 'static) -> Self {
         let has_heard = Arc::<AtomicBool>::default();
         if let Some(ports) = env::var("SSH_CONNECTION").ok().as_deref().and_then(ports) {
             // A beat waits for as long as output does, so it has a thread of its own.
@@ -33,7 +36,7 @@ impl Tether {
                 }
             });
             let has_heard = has_heard.clone();
-            threads::spawn(move || watch(&has_heard, ports, patience));
+            threads::spawn(move || watch(&has_heard, ports, patience, is_waiting));
         }
         Self { has_heard }
     }
@@ -43,8 +46,8 @@ impl Tether {
     }
 }
 
-fn watch(has_heard: &AtomicBool, ports: (u16, u16), patience: Duration) -> ! {
-    let (mut silence, mut stall) = (Stopwatch::start(), Stopwatch::start());
+fn watch(has_heard: &AtomicBool, ports: (u16, u16), patience: Duration, is_waiting: impl Fn() -> bool) -> ! {
+    let (mut silence, mut stall, mut backoff) = (Stopwatch::start(), Stopwatch::start(), Duration::ZERO);
     loop {
         thread::sleep(BEAT_GAP / 2);
         if has_heard.swap(false, Relaxed) {
@@ -52,8 +55,11 @@ fn watch(has_heard: &AtomicBool, ports: (u16, u16), patience: Duration) -> ! {
         }
         // The kernel's table is slow to read, so it is left alone while the head speaks.
         if silence.elapsed() < 2 * BEAT_GAP || !is_stalled(ports) {
-            stall = Stopwatch::start();
-        } else if stall.elapsed() >= patience {
+            (stall, backoff) = (Stopwatch::start(), Duration::ZERO);
+        } else if is_waiting() {
+            // TCP may take as long to find that the cut has healed as it has lasted.
+            (stall, backoff) = (Stopwatch::start(), silence.elapsed().min(MAX_BACKOFF));
+        } else if stall.elapsed() >= patience + backoff {
             end_descendants(&[]);
             std::process::exit(1);
         }

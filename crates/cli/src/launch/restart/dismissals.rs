@@ -10,15 +10,18 @@ use crate::launch::cluster::Role;
 use crate::threads;
 use lockclock_protocol::restart::Peer;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
-use std::sync::mpsc;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::{Duration, Instant};
 use std::{env, fs, io};
 use tracing::debug;
 
 const FOLDER: &str = ".config/lockclock/dismissed";
 /// A machine that has died never reads its note, so the next to be written removes those of this age.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3600);
+/// The time between two looks of a task that is waiting for the others.
+const LOOK_GAP: Duration = Duration::from_secs(2);
 
 /// Only a task has one.
 fn note_for(warden: &Warden, peer: Peer) -> Option<PathBuf> {
@@ -37,7 +40,7 @@ pub fn announce(term: &Term) {
     }
 }
 
-fn write(note: &std::path::Path, number: u32) -> io::Result<()> {
+fn write(note: &Path, number: u32) -> io::Result<()> {
     let folder = note.parent().expect("it has one");
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     fs::write(note, number.to_string())?;
@@ -49,14 +52,41 @@ fn write(note: &std::path::Path, number: u32) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether an incarnation has begun without this warden, after the last that it knows of. The cut may hide the file server too.
-pub fn is_dismissed(warden: &Warden) -> bool {
-    let Some(note) = note_for(warden, warden.me) else { return false };
+/// Whether the members of a later incarnation than its own will give the job's status. For a spare, those of its own will.
+pub fn is_dismissed(warden: &Arc<Warden>) -> bool {
+    let (Some(note), Some(term)) = (note_for(warden, warden.me), warden.term()) else { return false };
+    let found = look(note, |note| {
+        fs::remove_file(note).unwrap_or_else(|error| debug!(?note, "it is not removed: {error}"))
+    });
+    found.recv_timeout(warden.network.timeout).ok().flatten() > Some(term.incarnation.number)
+        || term.incarnation.place_of(warden.me).is_none()
+}
+
+/// A look for the note that may be under way.
+#[derive(Default)]
+pub struct Dismissal(Option<(Receiver<Option<u32>>, Instant)>);
+
+impl Dismissal {
+    /// Whether an incarnation after this one is known to have begun without the warden. It never waits for the file server.
+    pub fn poll(&mut self, warden: &Warden, number: u32) -> bool {
+        let Some(note) = note_for(warden, warden.me) else { return false };
+        let (found, begun) = self.0.get_or_insert_with(|| (look(note, |_| {}), Instant::now()));
+        match found.try_recv() {
+            Ok(found) => return found > Some(number),
+            Err(TryRecvError::Disconnected) if begun.elapsed() > LOOK_GAP => self.0 = None,
+            Err(_) => {}
+        }
+        false
+    }
+}
+
+/// Reads a note's number, and `then` does something with it. The cut may hide the file server too.
+fn look(note: PathBuf, then: fn(&Path)) -> Receiver<Option<u32>> {
     let (sender, found) = mpsc::channel();
     threads::spawn(move || {
-        let number = fs::read_to_string(&note).ok().and_then(|text| text.parse::<u32>().ok());
-        fs::remove_file(&note).unwrap_or_else(|error| debug!(?note, "it is not removed: {error}"));
+        let number = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok());
+        then(&note);
         sender.send(number)
     });
-    found.recv_timeout(warden.network.timeout).ok().flatten() > warden.with(|state| state.logic.number())
+    found
 }

@@ -6,7 +6,7 @@
 //! | Module | Has |
 //! |---|---|
 //! | `state`, `run` | what a warden's threads share, and the part of it that lasts one incarnation |
-//! | `network` | the connections to other wardens |
+//! | `network`, `outage` | the connections to other wardens, and how long to wait for those |
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
@@ -31,6 +31,7 @@ mod lineage;
 mod logging;
 mod network;
 mod nodes;
+mod outage;
 mod pipeline;
 mod process;
 mod relay;

@@ -14,6 +14,8 @@ use lockclock_protocol::restart::{Beat, Note};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -47,6 +49,23 @@ pub struct Network {
     pub link: Option<Interface>,
     /// With `--mtu`.
     pub mtu: Option<usize>,
+}
+
+/// A way to send beats to one machine.
+pub struct BeatLink {
+    sender: Sender<Beat>,
+    is_refused: Arc<AtomicBool>,
+}
+
+impl BeatLink {
+    pub fn send(&self, beat: Beat) {
+        self.sender.send(beat).expect("its thread outlives it");
+    }
+
+    /// Whether the machine has answered the last try, and said that no warden listens there.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused.load(Relaxed)
+    }
 }
 
 /// The connections whose handshakes are under way, oldest first.
@@ -141,14 +160,20 @@ impl Network {
         SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
     }
 
-    /// A way to send beats to a machine. Each may connect anew, and those that have waited for that in vain are dropped.
-    pub fn beats_to(&self, machine: u16) -> Sender<Beat> {
-        let (network, (sender, beats)) = (self.clone(), mpsc::channel());
+    /// Each beat may connect anew, and those that have waited for that in vain are dropped.
+    pub fn beats_to(&self, machine: u16) -> BeatLink {
+        let (network, (sender, beats), is_refused) = (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
+        let link = BeatLink { sender, is_refused: is_refused.clone() };
         threads::spawn(move || {
             let mut stream = None;
             while let Ok(beat) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
-                stream = stream.or_else(|| network.connect(machine, network.timeout / 4).ok());
+                stream = stream.or_else(|| {
+                    let tried = network.connect(machine, network.timeout / 4);
+                    let error = tried.as_ref().err().map(io::Error::kind);
+                    is_refused.store(error == Some(io::ErrorKind::ConnectionRefused), Relaxed);
+                    tried.ok()
+                });
                 if stream.is_none() {
                     beats.try_iter().for_each(drop);
                 }
@@ -156,7 +181,7 @@ impl Network {
                 stream.take_if(|stream| stream.send(&message).is_err());
             }
         });
-        sender
+        link
     }
 
     /// A way to send notes to a machine. `fail` is called if one may have been lost.
