@@ -142,7 +142,8 @@ impl Agreement {
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { promise, name, vote, nomination, shown, ending, .. } = &self.own;
         // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
-        let listeners = if name.is_none() && self.is_first(self.own.from.machine) { self.heard.len() } else { 0 };
+        let listeners =
+            if name.is_none() && self.is_first(self.own.from.machine) { self.heard.len() } else { 0 };
         let silent = vote.as_ref().map(|it| it.silent.clone());
         (*promise, *name, silent, *nomination, *shown, ending.is_some(), listeners)
     }
@@ -318,8 +319,9 @@ impl Agreement {
 
     /// Whether a majority may be heard again, given which machines are known to have no warden.
     pub fn may_regain_majority(&self, has_no_warden: impl Fn(u16) -> bool, now: Duration) -> bool {
-        let may_live =
-            |peer: &Peer| *peer == self.own.from || self.may_come_back(*peer, now) && !has_no_warden(peer.machine);
+        let may_live = |peer: &Peer| {
+            *peer == self.own.from || self.may_come_back(*peer, now) && !has_no_warden(peer.machine)
+        };
         self.is_majority(self.voters().filter(may_live).count())
     }
 
@@ -414,7 +416,8 @@ impl Agreement {
                 .map(|beat| beat.from)
         };
         if Self::may_form_without(self.gone.len(), self.machines, self.is_resuming)
-            && let Some(members) = (0..self.machines).filter(|it| !self.gone.contains(it)).map(promised).collect()
+            && let Some(members) =
+                (0..self.machines).filter(|it| !self.gone.contains(it)).map(promised).collect()
         {
             self.enter(&Incarnation::first(members), now);
         }

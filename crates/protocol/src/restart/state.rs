@@ -108,7 +108,8 @@ pub struct Saved {
 impl State {
     /// A warden that has just started, at time zero.
     pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
-        let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
+        let mut agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
+        agreement.is_resuming = saved.is_some();
         let (disk, reserve, shares, kept, input, unmade, run) = Default::default();
         let heritage = Some(Heritage::default());
         let mut state = Self {

@@ -151,7 +151,7 @@ pub fn serve() -> anyhow::Result<u8> {
     let Start { name, slots, program, style, surroundings, has_readable_input, has_null_input, patience } =
         *start;
     let mut environment = surroundings.enter()?;
-    let tether = Tether::new(patience, || Head::tell(&Up::Beat));
+    let tether = Tether::new(patience, || Head::tell(&Up::Beat), || false);
     let (asked, askers) = mpsc::channel();
     let status =
         socket::listen(&name, move |asker| asked.send(asker).map_or((), |()| Head::tell(&Up::Query)))?;

@@ -4,7 +4,7 @@
 
 use super::input;
 use super::streams::{Down, Streams, Up, tell};
-use super::warden;
+use super::{outage, warden};
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::{Cut, outlives_reader, sync_output, write_output, write_output_in_steps};
@@ -22,10 +22,11 @@ use crate::launch::surroundings::Surroundings;
 use crate::status::picture::Picture;
 use crate::status::socket;
 use crate::terminal::say;
+use crate::threads;
 use anyhow::{Context, bail};
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::unshown;
+use lockclock_protocol::restart::{Agreement, unshown};
 use lockclock_sys::descendants::{adopt_orphans, children};
 use lockclock_sys::warden::receive;
 use rustix::process::Pid;
@@ -89,6 +90,8 @@ struct Head<'a> {
     unheard: BTreeSet<u16>,
     living: BTreeSet<u16>,
     open: BTreeSet<u16>,
+    /// How many machines the job has started without.
+    absent: usize,
     /// The machines that ran the job at its end.
     members: Vec<u16>,
     /// Those that have children of the program's and have yet to leave them, and what the others have left.
@@ -133,7 +136,7 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
 fn forward_sigterm(events: Sender<Event>) -> io::Result<()> {
     let mut signals = Signals::new([SIGTERM])?;
     // The loop may have ended, and its last words be waiting for the reader.
-    thread::spawn(move || signals.forever().for_each(|signal| drop(events.send(Event::Signal(signal)))));
+    threads::spawn(move || signals.forever().for_each(|signal| drop(events.send(Event::Signal(signal)))));
     Ok(())
 }
 
@@ -190,6 +193,7 @@ impl<'a> Head<'a> {
             unheard: machines.clone(),
             living: machines.clone(),
             open: machines,
+            absent: 0,
             members: Vec::new(),
             parents: BTreeSet::new(),
             sequels: Vec::new(),
@@ -239,14 +243,16 @@ impl<'a> Head<'a> {
     }
 
     /// Whether to wait no longer for wardens to leave, when nothing has moved for so long.
-    fn is_out_of_patience(&self, quiet: Duration) -> anyhow::Result<bool> {
+    fn is_out_of_patience(&mut self, quiet: Duration) -> anyhow::Result<bool> {
         let is_remote = self.setting.cluster.role == Role::Head;
         if self.end.is_none() {
-            if let Some(host) = self.unheard.first().map(|&machine| self.host(machine))
+            if let Some(&machine) = self.unheard.first()
                 && is_remote
                 && quiet > ssh::PATIENCE
             {
-                bail!(ssh::no_answer(host));
+                let reason = ssh::no_answer(self.host(machine));
+                anyhow::ensure!(self.start_without(machine), reason);
+                say(reason);
             }
             return Ok(false);
         }
@@ -260,6 +266,22 @@ impl<'a> Head<'a> {
             say(format_args!("{} was lost as the job ended, with any last errors", self.host(awaited)));
         }
         Ok(is_late)
+    }
+
+    /// Has the wardens form the job without a machine that has never answered, if they may.
+    fn start_without(&mut self, machine: u16) -> bool {
+        let (job, is_resuming) = (&self.setting.job, self.setting.data.as_ref().is_some_and(|it| it.resume));
+        let may = self.setting.cluster.role == Role::Head
+            && Agreement::may_form_without(self.absent + 1, job.machines, is_resuming);
+        if may {
+            say(format_args!("starting without {}", self.host(machine)));
+            self.absent += 1;
+            for machines in [&mut self.unheard, &mut self.living, &mut self.open] {
+                machines.remove(&machine);
+            }
+            tell_all(&self.wardens, &Down::Shun(machine));
+        }
+        may
     }
 
     /// Gives the signal as if by which the job is to end at once, if any.
@@ -316,6 +338,8 @@ impl<'a> Head<'a> {
             Event::Up(machine, Up::Picture(json)) => self.handle_picture(machine, json.into_vec()),
             Event::Up(_, Up::Members(machines)) => self.members = machines,
             Event::Up(_, Up::Ended(ending, json)) => self.handle_end(ending, json),
+            // The job may not be able to start without it, which is decided once its errors have been shown.
+            Event::Gone(machine) if self.unheard.contains(&machine) => _ = self.living.remove(&machine),
             Event::Gone(machine) => {
                 self.living.remove(&machine);
                 // If only the connection is lost, that warden goes on, and would send its output into nothing.
@@ -326,7 +350,9 @@ impl<'a> Head<'a> {
                 if self.is_adjourning || self.setting.data.is_some() && is_terminated(events) {
                     return Ok(Some(SIGTERM));
                 }
-                bail!("the job cannot start without {}", self.host(machine))
+                if !self.start_without(machine) {
+                    bail!("the job cannot start without {}", self.host(machine));
+                }
             }
             Event::Closed(machine) => _ = self.open.remove(&machine),
             Event::Query(asker) => match &mut self.query {
@@ -384,12 +410,12 @@ fn start(
     let mut child = spawn(setting, machine)?;
     let pid = Pid::from_child(&child);
     let (mut stdin, mut stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
-    let errors = child.stderr.take().map(|stderr| thread::spawn(move || show_errors(stderr)));
+    let errors = child.stderr.take().map(|stderr| threads::spawn(move || show_errors(stderr)));
     let mut own = setting.clone();
     own.cluster.role = Role::Member(machine);
     let start = Start { setting: own, surroundings: surroundings.clone() };
     let (sender, downs) = mpsc::channel::<Down>();
-    thread::spawn(move || {
+    threads::spawn(move || {
         control::send(&mut stdin, &start)?;
         loop {
             match downs.recv_timeout(BEAT_GAP) {
@@ -399,7 +425,7 @@ fn start(
             }
         }
     });
-    thread::spawn(move || {
+    threads::spawn(move || {
         let mut farewell = None;
         for up in ssh::messages(&mut stdout) {
             if let Up::Left(last) = up {
@@ -436,7 +462,7 @@ fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
     if setting.cluster.role == Role::Head {
         let host = &setting.cluster.hosts[usize::from(machine)].name;
         let start = if setting.data.is_some() { ssh::start_outliving_sigterm } else { ssh::start };
-        return start(host, COMMAND, ssh::patience(setting.job.failure_timeout));
+        return start(host, COMMAND, ssh::patience(setting.job.failure_timeout) + outage::PATIENCE);
     }
     let mut command = Command::new(env::current_exe()?);
     command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());

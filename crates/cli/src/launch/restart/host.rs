@@ -13,6 +13,7 @@ use super::streams::Streams;
 use super::workers::bears_mark;
 use crate::status::picture::Picture;
 use crate::terminal::say;
+use crate::threads;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
@@ -60,12 +61,12 @@ pub fn serve(term: Term) -> Option<Picture> {
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
-        thread::spawn(move || super::input::spread(&term));
+        threads::spawn(move || super::input::spread(&term));
     }
     if term.place() == 0 {
         super::dismissals::announce(&term);
         let term = term.clone();
-        thread::spawn(move || complete(restart::conduct(&term)));
+        threads::spawn(move || complete(restart::conduct(&term)));
     }
     complete(restart::serve(&term, &mut machine));
     machine.nodes?.kill()
@@ -81,16 +82,13 @@ fn read_in_parts<T: Sync>(
     things: &[T],
     read: impl Fn(&T, &mut Share) -> Result<(), Failure> + Sync,
 ) -> Result<Vec<Share>, Failure> {
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
+    let readers = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
     let read_part = |things: &[T]| {
         let mut part = Share::default();
         things.iter().try_for_each(|thing| read(thing, &mut part)).map(|()| part)
     };
-    thread::scope(|scope| {
-        let parts = things.chunks(things.len().div_ceil(threads).max(1));
-        let readers = Vec::from_iter(parts.map(|things| scope.spawn(|| read_part(things))));
-        readers.into_iter().map(|reader| reader.join().expect("a panic aborts")).collect()
-    })
+    let parts = things.chunks(things.len().div_ceil(readers).max(1));
+    threads::side_by_side(parts, read_part).into_iter().collect()
 }
 
 impl Machine {
@@ -282,7 +280,7 @@ impl Machine {
         })?;
         let wanted = wanted.part_of(me, members);
         let (sender, awaited) = std::sync::mpsc::channel();
-        let taker = thread::spawn(move || wanted.take(|path| _ = sender.send(path.to_owned())));
+        let taker = threads::spawn(move || wanted.take(|path| _ = sender.send(path.to_owned())));
         let mut last = awaited.recv().ok();
         self.outlast_lock(|| {
             last = awaited.try_iter().last().or(last.take());

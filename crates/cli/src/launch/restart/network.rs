@@ -162,7 +162,8 @@ impl Network {
 
     /// Each beat may connect anew, and those that have waited for that in vain are dropped.
     pub fn beats_to(&self, machine: u16) -> BeatLink {
-        let (network, (sender, beats), is_refused) = (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
+        let (network, (sender, beats), is_refused) =
+            (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
         let link = BeatLink { sender, is_refused: is_refused.clone() };
         threads::spawn(move || {
             let mut stream = None;

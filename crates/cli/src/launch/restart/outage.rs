@@ -38,7 +38,12 @@ impl Outage {
     }
 
     /// To be asked at every beat. A machine `is_refused` if it answers, and has no warden.
-    pub fn next_step(&mut self, warden: &Warden, agreement: &Agreement, is_refused: impl Fn(u16) -> bool) -> Step {
+    pub fn next_step(
+        &mut self,
+        warden: &Warden,
+        agreement: &Agreement,
+        is_refused: impl Fn(u16) -> bool,
+    ) -> Step {
         let (waited, now) = (self.waited.elapsed(), warden.now());
         let Some(current) = agreement.current() else {
             return if waited > FORMING_PATIENCE { Step::GiveUp } else { Step::Wait };

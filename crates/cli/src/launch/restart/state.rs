@@ -15,6 +15,7 @@ use crate::launch::nodes::rewrites;
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
+use crate::threads;
 use crate::units::show_time;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules, Saved};
@@ -270,7 +271,7 @@ impl Term {
     /// A thread that puts the notes of the undo log on disk, in their order, and only then has them handled.
     fn start_scribe(&self) -> Sender<(Peer, Note)> {
         let (term, (sender, notes)) = (self.clone(), mpsc::channel());
-        std::thread::spawn(move || {
+        threads::spawn(move || {
             notes.into_iter().try_for_each(|(from, note)| {
                 let _journal = term.lock_journal();
                 term.check(&term.warden.lock())?;

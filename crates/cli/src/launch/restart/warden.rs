@@ -5,18 +5,20 @@
 use super::folder::Folder;
 use super::label::Label;
 use super::network::{Message, Network};
+use super::outage::{self, Outage, Step};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
 use super::{budget, dismissals, files, host, input, nodes};
 use crate::launch::cluster::Role;
+use crate::launch::event::Interrupted;
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::ssh;
 use crate::launch::nodes::tether::Tether;
 use crate::launch::report::Outcome;
 use crate::launch::setting::Setting;
 use crate::launch::stdin;
-use crate::launch::stopwatch::Stopwatch;
 use crate::terminal::say;
+use crate::threads;
 use anyhow::Context;
 use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
@@ -28,7 +30,7 @@ use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -39,8 +41,7 @@ use std::time::Duration;
 
 /// The time between two tries, or two looks at the disk.
 const RETRY_GAP: Duration = Duration::from_millis(250);
-/// How long the machines may take to start.
-const FORMING_PATIENCE: Duration = Duration::from_secs(60);
+/// How long the machines may take to start before it says which are missing.
 const FORMING_REMARK: Duration = Duration::from_secs(8);
 /// How long it stays to tell the others of the job's end.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
@@ -160,7 +161,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     }
     if let Some(mut signals) = terminations {
         let warden = warden.clone();
-        thread::spawn(move || {
+        threads::spawn(move || {
             for signal in signals.forever() {
                 // SAFETY: this signal always has a sender.
                 let sender = unsafe { signal.si_pid() } as u32;
@@ -173,7 +174,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
         });
     }
     let beater = warden.clone();
-    thread::spawn(move || beat(&beater));
+    threads::spawn(move || beat(&beater));
     Ok(warden)
 }
 
@@ -193,15 +194,28 @@ fn adjourn(warden: &Arc<Warden>) {
         return;
     }
     let warden = warden.clone();
-    thread::spawn(move || {
+    threads::spawn(move || {
         loop {
             let termination = warden.with(|state| match state.is_machine_signalled {
                 _ if state.asked_to_stop.is_some() || !warden.setting.is_remote => Termination::Command,
                 true => Termination::Machine,
                 false => Termination::Workers,
             });
-            let _ = warden.term().map(|term| term.send(term.initiator(), Note::Adjourn(termination)));
+            match warden.term() {
+                Some(term) if term.incarnation.place_of(warden.me).is_none() => leave_as_spare(&warden),
+                term => _ = term.map(|term| term.send(term.initiator(), Note::Adjourn(termination))),
+            }
             thread::sleep(RETRY_GAP);
+        }
+    });
+}
+
+/// A spare has nothing to save. If SIGTERM has reached the head, that is about to tell of the job's end.
+fn leave_as_spare(warden: &Warden) {
+    let reason = Some("a machine that is only a spare has had SIGTERM, so it leaves the job".into());
+    warden.with(|state| {
+        if state.asked_to_stop.is_none() {
+            state.logic.agreement.give_up(Ending { status: Interrupted(SIGTERM).status(), reason });
         }
     });
 }
@@ -210,8 +224,10 @@ fn adjourn(warden: &Arc<Warden>) {
 fn obey_head(warden: &Arc<Warden>) {
     tell(&Up::Output(0, ByteBuf::new()));
     let warden = warden.clone();
-    thread::spawn(move || {
-        let tether = Tether::new(ssh::patience(warden.network.timeout), || tell(&Up::Beat));
+    threads::spawn(move || {
+        let own = warden.clone();
+        let is_waiting = move || own.with(|state| !state.logic.agreement.hears_majority(own.now()));
+        let tether = Tether::new(ssh::patience(warden.network.timeout), || tell(&Up::Beat), is_waiting);
         for down in control::messages(io::stdin()) {
             tether.note_heard();
             warden.with(|state| match down {
@@ -227,7 +243,7 @@ fn obey_head(warden: &Arc<Warden>) {
                 }
                 Down::OutputStalled(shown) => {
                     let warden = warden.clone();
-                    thread::spawn(move || warden.term().inspect(|term| term.cut_output(shown)));
+                    threads::spawn(move || warden.term().inspect(|term| term.cut_output(shown)));
                 }
                 Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
@@ -250,7 +266,8 @@ fn describe(state: &State) {
         nodes::pass_query(state, asker);
         answer
     });
-    thread::spawn(move || {
+    // The state is locked, so this must not wait. With no answer the head soon asks another warden.
+    let _ = threads::spawn_within(Duration::ZERO, move || {
         let mut json = Vec::new();
         // With no picture from here, the head asks another warden.
         let is_whole = answer.and_then(|mut answer| answer.read_to_end(&mut json)).is_ok();
@@ -296,8 +313,8 @@ fn wait_while_disk_hangs(warden: &Warden) {
 fn beat(warden: &Warden) {
     let (network, timeout) = (&warden.network, warden.network.timeout);
     let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
-    let links: Vec<_> = others.map(|machine| (machine, network.beats_to(machine))).collect();
-    let (mut waited, mut patience, mut has_remarked) = (Stopwatch::start(), FORMING_PATIENCE, false);
+    let links: BTreeMap<_, _> = others.map(|machine| (machine, network.beats_to(machine))).collect();
+    let (mut outage, mut has_remarked) = (Outage::new(), false);
     let names = |machines: Vec<u16>| {
         let hosts = &warden.setting.cluster.hosts;
         Vec::from_iter(machines.into_iter().map(|it| &*hosts[usize::from(it)].name)).join(", ")
@@ -309,7 +326,7 @@ fn beat(warden: &Warden) {
         let (news, is_formed) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
-            links.iter().for_each(|(machine, link)| drop(link.send(agreement.beat_for(*machine, now))));
+            links.iter().for_each(|(machine, link)| link.send(agreement.beat_for(*machine, now)));
             let missing = || names(agreement.missing(now));
             let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));
             if !awaited.is_empty() && std::mem::replace(&mut told, number) != number {
@@ -319,18 +336,23 @@ fn beat(warden: &Warden) {
                     names(awaited)
                 ));
             }
-            if agreement.hears_majority(now) {
-                (waited, patience) = (Stopwatch::start(), STRANDED_PATIENCE);
-            } else if waited.elapsed() > patience {
-                let reason = format!("giving up, since too many machines do not answer: {}", missing());
-                agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
-            } else if agreement.current().is_none()
-                && now > FORMING_REMARK
-                && !std::mem::replace(&mut has_remarked, true)
-            {
+            let is_refused = |machine| links.get(&machine).is_some_and(|link| link.is_refused());
+            match outage.next_step(warden, agreement, is_refused) {
+                Step::Wait => {}
+                Step::Remark => say(format_args!(
+                    "the network may be down, so this machine waits up to {} minutes for {}",
+                    outage::PATIENCE.as_secs() / 60,
+                    missing()
+                )),
+                Step::GiveUp => {
+                    let reason = format!("giving up, since too many machines do not answer: {}", missing());
+                    agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
+                }
+            }
+            if number.is_none() && now > FORMING_REMARK && !std::mem::replace(&mut has_remarked, true) {
                 say(format_args!(
                     "still waiting for {}: check that the same command and key are used there",
-                    missing()
+                    names(agreement.missing(now))
                 ));
             }
             (agreement.news(), agreement.current().is_some())
@@ -341,7 +363,7 @@ fn beat(warden: &Warden) {
             let agreement = &mut state.logic.agreement;
             let receivers = BTreeSet::from_iter(agreement.receivers());
             for (machine, link) in links.iter().filter(|(machine, _)| receivers.contains(machine)) {
-                drop(link.send(agreement.beat_for(*machine, warden.now())));
+                link.send(agreement.beat_for(*machine, warden.now()));
             }
             (agreement.news() != news).then_some(())
         });

@@ -8,6 +8,7 @@ use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
+use crate::threads;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
@@ -45,14 +46,14 @@ impl Door {
         let (term, accepting) = (term.clone(), listener.try_clone()?);
         for chore in [hash_inputs, watch_locks, super::user_signals::pass_on] {
             let term = term.clone();
-            thread::spawn(move || chore(&term));
+            threads::spawn(move || chore(&term));
         }
-        thread::spawn(move || {
+        threads::spawn(move || {
             for socket in accepting.incoming() {
                 match socket {
                     Ok(socket) if is_own_users(&socket) => {
                         let term = term.clone();
-                        thread::spawn(move || serve(&term, &Arc::new(socket)));
+                        threads::spawn(move || serve(&term, &Arc::new(socket)));
                     }
                     Ok(_) => {}
                     // The door has been shut.
@@ -171,7 +172,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::UnwatchedChild => {
                 if !std::mem::replace(&mut is_watching, true) {
                     let (term, socket) = (term.clone(), Arc::downgrade(socket));
-                    thread::spawn(move || watch_children(&term, peer.pid, || socket.strong_count() > 0));
+                    threads::spawn(move || watch_children(&term, peer.pid, || socket.strong_count() > 0));
                 }
                 term.with(|state| state.run.failures.note_look(pid, true)).and_then(|()| grant())?
             }

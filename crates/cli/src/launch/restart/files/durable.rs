@@ -5,6 +5,7 @@
 use super::look;
 use super::traces::has_traces;
 use crate::terminal::say;
+use crate::threads;
 use lockclock_node::claim;
 use lockclock_protocol::restart::{Length, Lengths, Place};
 use rustix::fs::{Access, Mode, OFlags};
@@ -42,7 +43,7 @@ const MOUNTS: &str = "/proc/self/mountinfo";
 
 /// To be called as a job with `--data` begins. It does not wait for a disk that hangs.
 pub fn note_sound_disks() {
-    std::thread::spawn(|| LazyLock::force(&SOUND).len());
+    threads::spawn(|| LazyLock::force(&SOUND).len());
 }
 
 /// Flushes what is under these names. If it must be `durable`, their directories are synced too.
