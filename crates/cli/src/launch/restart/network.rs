@@ -9,7 +9,9 @@ use anyhow::Context;
 use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
 use lockclock_node::seal::{JobKey, SealedStream, fingerprint};
+use lockclock_node::sendings::Claim;
 use lockclock_node::version::Version;
+use lockclock_protocol::Time;
 use lockclock_protocol::restart::{Beat, Note};
 use std::collections::VecDeque;
 use std::io;
@@ -36,6 +38,10 @@ pub enum Message {
     Beat(Box<Beat>),
     /// In the incarnation of the beat with which the connection began.
     Note(Box<Note>),
+    /// This machine has had a signal, at this time by its clock.
+    Signalled(u16, Claim, Time),
+    /// To a spare: a checkpoint has what the program made of the oldest such signal.
+    SignalSaved(i32),
 }
 
 /// All that is needed to reach another warden of the job.
@@ -51,15 +57,15 @@ pub struct Network {
     pub mtu: Option<usize>,
 }
 
-/// A way to send beats to one machine.
+/// A way to send beats to one machine, or other messages that may be lost.
 pub struct BeatLink {
-    sender: Sender<Beat>,
+    sender: Sender<Message>,
     is_refused: Arc<AtomicBool>,
 }
 
 impl BeatLink {
-    pub fn send(&self, beat: Beat) {
-        self.sender.send(beat).expect("its thread outlives it");
+    pub fn send(&self, message: Message) {
+        self.sender.send(message).expect("its thread outlives it");
     }
 
     /// Whether the machine has answered the last try, and said that no warden listens there.
@@ -160,14 +166,14 @@ impl Network {
         SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
     }
 
-    /// Each beat may connect anew, and those that have waited for that in vain are dropped.
+    /// Each message may connect anew, and those that have waited for that in vain are dropped.
     pub fn beats_to(&self, machine: u16) -> BeatLink {
         let (network, (sender, beats), is_refused) =
             (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
         let link = BeatLink { sender, is_refused: is_refused.clone() };
         threads::spawn(move || {
             let mut stream = None;
-            while let Ok(beat) = beats.recv() {
+            while let Ok(message) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
                 stream = stream.or_else(|| {
                     let tried = network.connect(machine, network.timeout / 4);
@@ -178,7 +184,6 @@ impl Network {
                 if stream.is_none() {
                     beats.try_iter().for_each(drop);
                 }
-                let message = Message::Beat(Box::new(beat));
                 stream.take_if(|stream| stream.send(&message).is_err());
             }
         });

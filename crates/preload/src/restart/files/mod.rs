@@ -13,20 +13,19 @@ mod stakes;
 mod writes;
 
 pub use line::{copies, forget_socket, hold_lease, socket};
-pub use looks::{before_call, before_checkpoint};
 pub use sleeps::outlast_pauses;
+pub use stakes::tell_of_waits;
 
 use super::{
-    close_untrapped, effects, folders, inherited, is_active, locks, producers, reaping, termination,
+    close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::signalfd;
 use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
-use changes::{
-    TRANSFERS, bytes, change_of, is_refused_rename, reading, source_of, takes_nothing, use_of_extras,
-};
+use crate::base::system_calls::Deed;
+use changes::{bytes, change_of, is_refused_rename, moved_by, reading, takes_nothing, use_of_extras};
 use libc::*;
 use line::{Verdict, announce, ask_for_lease, drawn_before, note_drawn, notify, tell_warden};
 use lockclock::runtime::{self, pause};
@@ -48,20 +47,40 @@ impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
         let make = |call: Self| {
-            stakes::before_making(call);
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
+            stakes::after_making(call, result);
             result
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
-        if is_walk(self) { folders::follow(self, make) } else { make(self) }
+        let result = if is_walk(self) { folders::follow(self, make) } else { make(self) };
+        // SAFETY: it has succeeded.
+        result.inspect(|_| unsafe { inodes::renumber(self) })
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call) || is_walk(call) || looks::concerns(call) || signalfd::concerns(call)
+    needs_care(call)
+        || is_walk(call)
+        || looks::concerns(call)
+        || signalfd::concerns(call)
+        || inodes::concerns(call)
+}
+
+/// To be told of each system call.
+pub fn before_call(call: SystemCall) {
+    if is_active() && !runtime::inside() && !is_child() {
+        looks::before_call(call);
+        stakes::before_call(call);
+    }
+}
+
+/// To be called as the worker prepares for a checkpoint or leaves the job.
+pub fn before_checkpoint() {
+    looks::before_checkpoint();
+    stakes::before_checkpoint();
 }
 
 fn is_walk(call: SystemCall) -> bool {
@@ -70,7 +89,7 @@ fn is_walk(call: SystemCall) -> bool {
 
 /// Whether it must be made by [`make`].
 fn needs_care(call: SystemCall) -> bool {
-    let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
+    let may_be_extra = || inherited::has_extras() && moved_by(call).next().is_some();
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
         && (effects::may_matter(call)
@@ -84,7 +103,7 @@ fn needs_care(call: SystemCall) -> bool {
 }
 
 fn is_input(call: SystemCall) -> bool {
-    [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0
+    matches!(call.deed(), Deed::Read { .. }) && call.inlet() == Some(STDIN_FILENO)
 }
 
 /// Reads standard input. The warden must know of that, in case it has no more to give.
@@ -123,7 +142,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             return Err(Errno::EXIST);
         } else if runtime::privately(|| takes_nothing(call)) {
             return Err(Errno::NOENT);
-        } else if source_of(call)
+        } else if call
+            .taken_from()
             .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
         {
             return Ok(0);
@@ -144,14 +164,14 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
-            Some(Verdict::MayBeMade) => marked = None,
+            Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        let mut result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
         if let Some(write) = write {
-            runtime::privately(|| write.conclude(result));
+            result = runtime::privately(|| write.conclude(result));
         }
         if let Some(number) = attempt {
             runtime::privately(|| conclude(number, call, result));
@@ -160,7 +180,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             // The warden answers this once it has logged the outcome.
             runtime::privately(|| (ask_for_lease(&FromWorker::Renew), claims::unmark(call, result)));
         }
-        if let (Some(file), Ok(count)) = (source_of(call), result) {
+        if let (Some(file), Ok(count)) = (call.taken_from(), result) {
             runtime::privately(|| inherited::note_read(file, count == 0, note_drawn));
         }
         result
@@ -237,6 +257,11 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
             hold_lease();
         }
     }
+}
+
+/// To follow such stores, if the file may be on a network's file system. A frozen machine would send them when it wakes.
+pub fn after_stores(file: RawFd) -> Result<(), Errno> {
+    if is_active() { writes::flush(file).map(drop) } else { Ok(()) }
 }
 
 /// To be told before the program makes a change that is no such call.
