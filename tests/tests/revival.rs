@@ -2,6 +2,8 @@
 
 #[path = "revival/file_locks.rs"]
 mod file_locks;
+#[path = "revival/given_id.rs"]
+mod given_id;
 #[path = "revival/large_files.rs"]
 mod large_files;
 #[path = "revival/looks.rs"]
@@ -12,6 +14,8 @@ mod mapped_inputs;
 mod pauses;
 #[path = "revival/shared_files.rs"]
 mod shared_files;
+#[path = "revival/surroundings.rs"]
+mod surroundings;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

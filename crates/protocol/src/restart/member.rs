@@ -50,6 +50,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Inspect => self.inspect(&mut report).await,
             Order::Verify(unmade) => self.verify(&unmade).await,
             Order::Recover => self.recover().await,
+            Order::Confirm => self.host.confirm(&self.heritage(Heritage::clone).await?),
             Order::Undo => self.host.undo(&self.heritage(Heritage::clone).await?, &mut report).await,
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
@@ -340,7 +341,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         {
             self.await_share((self.attempt, index)).await?;
         }
-        Ok(())
+        self.term.outwait_sigterm()
     }
 
     /// Returns when this machine has all of a share, on its disk too.
