@@ -7,6 +7,7 @@ use super::network::Message;
 use super::run::{Phase, WorkerState};
 use super::state::{Term, Warden};
 use crate::launch::signals;
+use crate::threads;
 use lockclock_node::sendings::{Claim, REPEAT, Sendings};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{CheckpointId, Driver, Over};
@@ -67,7 +68,7 @@ fn pass_word(word: Word) {
 pub fn start_sharing(warden: Arc<Warden>) {
     let (sharer, words) = mpsc::channel();
     SHARER.get_or_init(|| sharer);
-    std::thread::spawn(move || {
+    threads::spawn(move || {
         let (mut sendings, mut links, me) = (Sendings::default(), Vec::new(), warden.me.machine);
         loop {
             let word = words.recv_timeout(if sendings.is_idle() { Duration::MAX } else { REPEAT });
@@ -84,7 +85,7 @@ pub fn start_sharing(warden: Arc<Warden>) {
                 if links.is_empty() {
                     links.extend((0..all).filter(|&it| it != me).map(|it| warden.network.beats_to(it)));
                 }
-                links.iter().for_each(|link| drop(link.send(Message::Signalled(me, claim, name))));
+                links.iter().for_each(|link| link.send(Message::Signalled(me, claim, name)));
             }
             let members = warden.term().map_or(all.into(), |term| term.incarnation.members.len());
             sendings.poll_due(Slot(me), members, now).into_iter().for_each(add);
@@ -147,7 +148,7 @@ fn forget_saved(term: &Term) -> Result<usize, Over> {
     for saved in kept.iter().filter(|it| is_saved(it) && term.place() == 0) {
         let links =
             (0..term.warden.setting.job.machines).filter(is_spare).map(|it| term.warden.network.beats_to(it));
-        links.for_each(|link| drop(link.send(Message::SignalSaved(saved.signal.number))));
+        links.for_each(|link| link.send(Message::SignalSaved(saved.signal.number)));
     }
     kept.retain(|it| !is_saved(it));
     Ok(kept.len())

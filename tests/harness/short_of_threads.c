@@ -1,4 +1,5 @@
-/* Three threads count until they are told to end. With an argument it is another program, which takes all the threads that it can. */
+/* Three threads count until they are told to end. With an argument it is another program, which takes all the threads that it can
+   for at most so many seconds. */
 #include "common.h"
 
 MUTEX(lock);
@@ -20,7 +21,7 @@ static void *count(void *is_last) {
 int main(int argc, char **argv) {
     pthread_t threads[3];
     if (argc > 1) {
-        for (double end = now() + 3; now() < end;)
+        for (double end = now() + atoi(argv[1]); now() < end && !cued("end");)
             if (pthread_create(threads, 0, idle, 0) == EAGAIN) cue("short"), usleep(200);
         return 0;
     }
