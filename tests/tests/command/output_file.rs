@@ -66,6 +66,24 @@ fn a_child_that_outlasts_the_job_still_writes_there() {
 }
 
 #[test]
+fn the_program_and_its_child_find_there_what_it_has_flushed() {
+    let sandbox = with_filter();
+    let run = format!("./lockclock run {RESTART} -- ./filter review > out");
+    sandbox
+        .shell(&format!("./filter review > out; mv out native; {run}; diff native out"))
+        .finish()
+        .success();
+}
+
+#[test]
+fn a_threads_child_prints_in_its_turn_though_output_is_held() {
+    let sandbox = with_filter();
+    let run = format!("./lockclock run {RESTART} -- ./filter alternate");
+    let script = format!("./filter alternate > native; {run} > out; diff native out; {run} | diff native -");
+    sandbox.shell(&script).finish().success();
+}
+
+#[test]
 fn fortrans_threads_print_there_in_turn() {
     if !lockclock_tests::installed(&["gfortran"]) {
         return;
@@ -87,15 +105,48 @@ fn start_resting(sandbox: &Sandbox, options: &str, way: &str, length: u64) -> Ru
     job
 }
 
-#[test]
-fn the_file_is_that_of_one_run_though_mains_node_dies() {
-    let sandbox = with_filter();
-    let job = start_resting(&sandbox, "", "header", 9_000_016);
-    signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
+fn assert_outlives_mains_node(sandbox: &Sandbox, job: Running) {
+    signal(node_pid(&await_workers(sandbox, 1), 0), Signal::KILL);
     job.eventually("a restart", || job.stderr().contains("going back to checkpoint").then_some(()));
     fs::remove_file(sandbox.path("hold")).unwrap();
     job.finish().success();
     sandbox.shell("cmp native out").finish().success();
+}
+
+#[test]
+fn the_file_is_that_of_one_run_though_mains_node_dies() {
+    let sandbox = with_filter();
+    assert_outlives_mains_node(&sandbox, start_resting(&sandbox, "", "header", 9_000_016));
+}
+
+#[test]
+fn though_it_had_gaps_at_the_checkpoint() {
+    let sandbox = with_filter();
+    assert_outlives_mains_node(&sandbox, start_resting(&sandbox, "", "gaps", 12_000_004));
+}
+
+#[test]
+fn though_the_program_had_shortened_it() {
+    let sandbox = with_filter();
+    let job = start_resting(&sandbox, "", "shorter", 20_000);
+    fs::write(sandbox.path("shown"), "").unwrap();
+    job.eventually("a later checkpoint", || {
+        fs::read(sandbox.path("out")).unwrap().starts_with(b"best\n").then_some(())
+    });
+    assert_outlives_mains_node(&sandbox, job);
+}
+
+/// Nothing is printed twice, though some has been shown before its checkpoint.
+#[test]
+fn though_the_program_had_looked_at_it() {
+    let sandbox = with_filter();
+    sandbox.shell("./filter review > out; mv out native; touch hold").finish().success();
+    let options = format!("{RESTART} --checkpoint-every 200ms --name {}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./filter review > out"));
+    // Only a checkpoint shows the last of these.
+    let lines = || fs::read_to_string(sandbox.path("out")).unwrap_or_default().lines().count();
+    job.eventually("a checkpoint", || (lines() == 8).then_some(()));
+    assert_outlives_mains_node(&sandbox, job);
 }
 
 #[test]
@@ -106,6 +157,28 @@ fn or_the_job_is_stopped_and_resumed() {
     assert_eq!(job.finish().status.code(), Some(143));
     let resume = format!("./lockclock run {RESTART} --data data --resume -- ./filter header >> out");
     sandbox.shell(&format!("rm hold; {resume}; cmp native out")).finish().success();
+}
+
+/// A script may print something of its own first, and Slurm opens for appending what it has emptied.
+#[test]
+fn but_not_into_a_file_that_has_lost_its_output() {
+    let sandbox = with_filter();
+    let job = start_resting(&sandbox, "--data data", "plain", 1_000_000);
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    sandbox.shell("cp out kept; rm hold").finish().success();
+    let resume = format!("./lockclock run {RESTART} --data data --resume -- ./filter plain >> out");
+    for damage in [": > out", "date > out", "head -c -1 kept > out", "seq 200000 > out"] {
+        let finished = sandbox.shell(&format!("{damage}; {resume}")).finish();
+        assert!(
+            finished.status.code() == Some(70) && finished.stderr.contains("emptied"),
+            "{damage}: {finished:?}"
+        );
+    }
+    sandbox
+        .shell(&format!("cp kept out; echo again >> out; {resume}; grep -v again out | cmp native"))
+        .finish()
+        .success();
 }
 
 #[test]

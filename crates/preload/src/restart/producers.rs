@@ -58,7 +58,7 @@ pub(super) fn suspicion_before(call: SystemCall) -> Option<Suspicion> {
 
 /// What the warden must hear, if a read has found the end of one.
 pub(super) fn suspicion(call: SystemCall, result: Result<usize, Errno>) -> Option<Suspicion> {
-    if !matches!(result, Ok(0) | Err(Errno::CONNRESET)) || call.number == libc::SYS_close || !concerns(call) {
+    if !matches!(result, Ok(0) | Err(Errno::CONNRESET)) || !concerns(call) {
         return None;
     }
     let file = call.taken_from()?;

@@ -6,13 +6,14 @@
 //! | Module | Has |
 //! |---|---|
 //! | `state`, `run` | what a warden's threads share, and the part of it that lasts one incarnation |
-//! | `network` | the connections to other wardens |
+//! | `network`, `outage` | the connections to other wardens, and how long to wait for those |
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `beginnings` | what a worker that starts or comes back is given of its earlier runs |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
+//! | `output` | the output's file, for a program that looks at it and a job that resumes |
 //! | `relay`, `pipeline`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
@@ -33,6 +34,8 @@ mod lineage;
 mod logging;
 mod network;
 mod nodes;
+mod outage;
+mod output;
 mod pipeline;
 mod process;
 mod relay;
@@ -62,6 +65,9 @@ use std::sync::{Arc, mpsc};
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
     setting.ends = Ends::own(setting.data.is_some());
+    if setting.ends.is_slurms {
+        relay::find_early();
+    }
     let has_data = setting.data.is_some();
     let outcome = match setting.cluster.role {
         Role::Emulating | Role::Head => head::run(&setting, report)?,
