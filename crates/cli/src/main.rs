@@ -11,6 +11,7 @@ mod manual;
 mod options;
 mod shortage;
 mod status;
+mod stopwatch;
 mod terminal;
 mod threads;
 mod top;

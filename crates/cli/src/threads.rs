@@ -1,7 +1,7 @@
 //! Starts the command's threads. Any program of the user's may take all that `ulimit -u` allows for a while, and
 //! [`std::thread::spawn`] would then abort, and end the job.
 
-use crate::launch::stopwatch::Stopwatch;
+use crate::stopwatch::Stopwatch;
 use crate::terminal::say;
 use lockclock_protocol::job::Ending;
 use std::sync::{Arc, Mutex};

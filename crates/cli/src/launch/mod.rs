@@ -23,7 +23,6 @@ pub mod signals;
 mod slurm;
 mod startup;
 mod stdin;
-pub mod stopwatch;
 mod supervisor;
 mod surroundings;
 mod trace;

@@ -3,7 +3,7 @@
 //! Silence alone proves nothing, since the head may only be suspended. Its machine then still acknowledges what is
 //! sent to it. So the far end speaks every second, and asks its own kernel whether that is being sent again in vain.
 
-use crate::launch::stopwatch::Stopwatch;
+use crate::stopwatch::Stopwatch;
 use crate::threads;
 use lockclock_sys::descendants::end_descendants;
 use std::sync::Arc;

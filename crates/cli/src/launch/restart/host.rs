@@ -377,7 +377,7 @@ impl Host for Machine {
             }
             if is_resumed && !is_trusted {
                 super::output::check_file(&self.term, &heritage.manifest)?;
-                files::premises::check(&self.term, heritage)?;
+                files::premises::check(&self.term, &self.term.warden.setting, heritage)?;
                 files::written::check_versions(&duty)?;
             }
             if !is_trusted {
@@ -600,7 +600,8 @@ impl Host for Machine {
         if durable {
             let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
             files::written::add_versions(&mut report.files, &heritage.manifest.files);
-            report.premises = files::premises::gather(term, &heritage, |place| is_own(&place));
+            report.premises =
+                files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
         }
         Ok(())
     }

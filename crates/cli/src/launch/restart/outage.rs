@@ -6,7 +6,7 @@
 use super::dismissals::Dismissal;
 use super::state::Warden;
 use crate::launch::cluster::Role;
-use crate::launch::stopwatch::Stopwatch;
+use crate::stopwatch::Stopwatch;
 use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::Agreement;
 use std::time::Duration;

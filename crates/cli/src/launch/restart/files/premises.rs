@@ -7,7 +7,6 @@ use super::TRUST_VARIABLE;
 use super::own::Own;
 use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
 use crate::launch::nodes::environment;
-use crate::launch::restart::state::Term;
 use crate::launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
@@ -30,11 +29,12 @@ const SHORT_NAME: usize = 3;
 
 /// This member's part of the next checkpoint's: what it has seen read since the last, and what it `answers_for` of that one's.
 pub fn gather(
-    term: &Term,
+    term: &impl Driver,
+    setting: &Setting,
     Heritage { manifest, undo }: &Heritage,
     answers_for: impl Fn(&Place) -> bool,
 ) -> Premises {
-    let (setting, earlier, mut premises) = (&term.warden.setting, &manifest.premises, Premises::default());
+    let (earlier, mut premises) = (&manifest.premises, Premises::default());
     if setting.variable(TRUST_VARIABLE).is_none() {
         premises.sources = earlier.sources.clone();
         premises.sources.retain(|place, _| answers_for(place));
@@ -47,11 +47,11 @@ pub fn gather(
 }
 
 /// For a job that is resumed: fails if what this member can see of them has changed.
-pub fn check(term: &Term, heritage: &Heritage) -> Result<(), String> {
-    check_sources(heritage, term.me(), &term.incarnation.members)?;
+pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Result<(), String> {
+    check_sources(heritage, term.me(), &term.incarnation().members)?;
     // At the job's start there is no old value.
     if term.place() == 0 && heritage.manifest.roster.is_some() {
-        check_variables(&heritage.manifest.premises, &term.warden.setting)?;
+        check_variables(&heritage.manifest.premises, setting)?;
     }
     Ok(())
 }
