@@ -162,6 +162,8 @@ pub enum ToWorker {
     Mark(Duration),
     /// The same, and the bytes are to leave the machine before the call returns.
     Flush(Duration),
+    /// The name is taken. The call must not be made, since it might find that free by then, of which the log has nothing.
+    Taken,
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.
     Made,
     /// The name is such a directory, which the program has yet to make again, or is in one. Tell it that nothing is there.
@@ -312,6 +314,8 @@ pub struct Inquiry {
     pub time: SystemTime,
     /// How often its thread has slept or waited so far. None if the worker is waiting for another program even now.
     pub waits: Option<u64>,
+    /// How often its process has asked for a lock on a file so far.
+    pub locks: u64,
 }
 
 /// The kinds of [`Inquiry`].

@@ -1,14 +1,15 @@
 //! The calls that try to lock a file. After going back, such a call would be refused by the job's own lock on a machine that is
 //! frozen or cut off. So the warden hears of each.
 
-use crate::base::context::Flag;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
 use lockclock_sys::file_locks::FileLock;
 use lockclock_sys::warden::Change;
 use rustix::fs::{fstat, tell};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-static HAS_ASKED: Flag = Flag::new();
+static REQUESTS: AtomicU64 = AtomicU64::new(0);
 
 /// Whether it is a call that may take a lock, with or without waiting.
 pub fn may_take(call: SystemCall) -> bool {
@@ -23,13 +24,13 @@ pub fn may_take(call: SystemCall) -> bool {
 /// To be told of each of the process's calls.
 pub fn note_call(call: SystemCall) {
     if may_take(call) {
-        HAS_ASKED.set(true);
+        REQUESTS.fetch_add(1, Relaxed);
     }
 }
 
-/// Whether the process has ever made such a call. If not, its warden need not look through its descriptors for locks.
-pub fn has_asked() -> bool {
-    HAS_ASKED.get()
+/// How many such calls the process has made. If none, its warden need not look through its descriptors for locks.
+pub fn requests() -> u64 {
+    REQUESTS.load(Relaxed)
 }
 
 /// Whether it is a call that takes or gives up a lock, and does not wait.

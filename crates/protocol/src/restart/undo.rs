@@ -6,7 +6,7 @@
 //! But another program may change a name between the record and the call, as when two jobs claim one task. Going back must not
 //! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
-use super::{Burst, BurstEnd, CheckpointId, Look, Question, Stamp};
+use super::{Answer, Burst, BurstEnd, CheckpointId, Look, Question, Stamp};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -272,6 +272,8 @@ pub enum Record {
     Unlocked(Lock),
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
+    /// That worker had found this under such a lock, and it was still so as the interval began.
+    Premise(Place, Question, Box<Answer>),
     /// A threads program has asked for its process id. This outlasts every checkpoint.
     KnowsId,
     /// Its `main` has been brought back with this one.
@@ -344,6 +346,7 @@ impl Record {
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
+            Self::Premise(..) => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
@@ -481,6 +484,11 @@ impl UndoLog {
     /// The process id that the program is to take, now that it has gone back.
     pub fn new_id(&self) -> Option<i32> {
         self.outstanding().find_map(|it| if let Record::NewId(id) = it { Some(*id) } else { None })
+    }
+
+    /// Those that were made between this checkpoint and the next attempt at one.
+    pub fn records_after(&self, checkpoint: CheckpointId) -> impl Iterator<Item = &Record> {
+        self.0.iter().filter(move |(interval, _)| *interval == checkpoint).map(|(_, record)| record)
     }
 
     /// The locks that workers had at this checkpoint.

@@ -402,6 +402,7 @@ impl Host for Machine {
                 if heritage.manifest.roster.is_none() {
                     files::given::check(&heritage.undo, me)?;
                 }
+                files::premises::check(&heritage.undo, heritage.manifest.id, me)?;
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
             self.check_others(&duty, heritage)?;

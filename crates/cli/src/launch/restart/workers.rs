@@ -156,15 +156,24 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::Attempt { number, change, can_mark } => {
                 let can_mark = can_mark
                     && !matches!(&change, Change::Directory(name) if resolve(pid, name).is_some_and(|it| claims::loses_setgid(&it)));
+                let claimed = claims::name_claimed_by(pid, &change);
+                let mut is_taken = false;
                 let (attempt, mut is_marked) = (Attempt { connection, number }, false);
                 let (_, lease) = while_unmade(term, attempt, |recorder| {
                     let mut records = recorder.prepare_attempt(attempt, id, pid, change);
+                    is_taken = claimed.is_some_and(|path| recorder.has_found_taken(&path));
                     records.extend(
                         can_mark.then(|| recorder.mark(attempt)).flatten().inspect(|_| is_marked = true),
                     );
                     records
                 })?;
-                let answer = if is_marked { ToWorker::Mark(lease) } else { ToWorker::Lease(lease) };
+                let answer = if is_taken {
+                    ToWorker::Taken
+                } else if is_marked {
+                    ToWorker::Mark(lease)
+                } else {
+                    ToWorker::Lease(lease)
+                };
                 warden::send(socket, &encode(&answer)).map_err(|_| Over)?
             }
             FromWorker::Kept(number) => settle(record(term, |it| it.keep(Attempt { connection, number }))?)?,

@@ -87,6 +87,7 @@ pub(super) enum Verdict {
     IsToBeMarked,
     IsToBeFlushed,
     IsMade,
+    IsTaken,
     IsHidden,
 }
 
@@ -103,6 +104,7 @@ pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
         ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
         ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
         ToWorker::Flush(end) => until(end, Verdict::IsToBeFlushed),
+        ToWorker::Taken => Verdict::IsTaken,
         ToWorker::Made => Verdict::IsMade,
         ToWorker::Hidden => Verdict::IsHidden,
         _ => unreachable!("there is no other answer"),

@@ -83,6 +83,7 @@ fn inquiry_about(path: PathBuf, manner: Manner) -> Option<Inquiry> {
     let time = SystemTime::UNIX_EPOCH + Duration::try_from(clock_gettime(ClockId::Realtime)).ok()?;
     let waits = (!IS_KEPT_WAITING.get()).then(|| WAITS.get());
     (path.is_absolute() && !warden::is_systems(&path)).then(|| Inquiry {
+        locks: crate::restart::locks::requests(),
         path: path.into(),
         manner,
         time,

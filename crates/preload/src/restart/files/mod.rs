@@ -163,6 +163,9 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         match runtime::privately(|| changes().map(announce).last()) {
             None => return make_plainly(call),
             Some(Verdict::IsMade) => return Ok(0),
+            Some(Verdict::IsTaken) => {
+                return Err(if call.number == SYS_bind { Errno::ADDRINUSE } else { Errno::EXIST });
+            }
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}

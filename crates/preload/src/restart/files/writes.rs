@@ -40,7 +40,7 @@ impl Write {
 
     pub(super) fn announce(&mut self, change: Change) -> Verdict {
         let writer =
-            Writer { thread: own_thread(), address: self.address, may_have_locks: locks::has_asked() };
+            Writer { thread: own_thread(), address: self.address, may_have_locks: locks::requests() > 0 };
         let verdict = ask_for_lease(&FromWorker::Write(change, writer));
         self.is_to_be_flushed = matches!(verdict, Verdict::IsToBeFlushed);
         verdict

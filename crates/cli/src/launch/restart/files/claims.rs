@@ -5,10 +5,17 @@
 
 use super::look;
 use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
-use lockclock_sys::warden::CLAIM_MARK;
+use lockclock_sys::warden::{CLAIM_MARK, Change};
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+/// The name that a call makes only if that is free. One with a slash or a dot at its end may fail in other ways.
+pub fn name_claimed_by(pid: u32, change: &Change) -> Option<PathBuf> {
+    let (Change::Creation(name) | Change::Directory(name)) = change else { return None };
+    super::resolve(pid, name)
+        .filter(|_| !name.path.as_encoded_bytes().last().is_some_and(|it| b"/.".contains(it)))
+}
 
 /// Whether taking the mark off a new directory of this name would take its inherited setgid bit too. Linux clears that at any `chmod`
 /// by a user who is not in its group.

@@ -20,6 +20,7 @@ pub mod looks;
 mod names;
 pub mod own;
 mod owners;
+pub mod premises;
 mod recorder;
 mod room;
 mod sight;

@@ -76,7 +76,10 @@ pub struct Recorder {
     pending: BTreeMap<Attempt, Pending>,
     bursts: bursts::Bursts,
     locks: Locks,
+    /// The name that the last change was to make, if something that the log does not know had that.
+    taken: Option<PathBuf>,
     looks: looks::Looks,
+    premises: super::premises::Premises,
     /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
     unstashed_bytes: u64,
@@ -123,7 +126,9 @@ impl Recorder {
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
         let are_durable = self.stashes.are_durable;
-        *self = Self { looks, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
+        let premises = std::mem::take(&mut self.premises);
+        *self =
+            Self { looks, premises, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
         self.stashes.are_durable = are_durable;
     }
 
@@ -273,6 +278,11 @@ impl Recorder {
         Some(Record::Claim(attempt, known.place.clone()))
     }
 
+    /// Whether the attempt that has just been prepared has found this name taken, and so has no record of it.
+    pub fn has_found_taken(&self, path: &Path) -> bool {
+        self.taken.as_deref() == Some(path)
+    }
+
     /// The records of the locks that its workers no longer have.
     pub fn strike_off_locks(&mut self) -> Vec<Record> {
         self.locks.strike_off()
@@ -381,6 +391,7 @@ impl Recorder {
         // A call on a name that cannot be resolved is about to fail, and so is one that needs what is not there. Going
         // back would remove whatever another program put under such a name later.
         let any = |name: &Name| resolve(pid, name);
+        self.taken = None;
         let changed = match &change {
             Change::Creation(it) | Change::Directory(it) | Change::Mode(it) | Change::Removal(it) => vec![it],
             Change::Move(from, to) => vec![from, to],
@@ -418,6 +429,8 @@ impl Recorder {
                 if fs::symlink_metadata(path).is_err() {
                     self.save(path, 0..0);
                     self.note_shareable(path, &name);
+                } else if !self.known.contains_key(path) {
+                    self.taken = Some(path.clone());
                 }
                 self.note_filled(path);
             }),

@@ -3,7 +3,7 @@
 use super::Recorder;
 use crate::launch::restart::files::links::links_of;
 use crate::launch::restart::files::names::unresolved;
-use crate::launch::restart::files::{locks, sight, versions};
+use crate::launch::restart::files::{locks, premises, sight, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Place, Reading, Record, Seen};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
@@ -49,7 +49,11 @@ impl Recorder {
     pub fn note_held_locks(&self, workers: impl Iterator<Item = (WorkerId, u32)>) -> Vec<Record> {
         let mut records = Vec::new();
         for (reader, pid) in workers {
-            for (file, lock) in locks::held_by((self.disks, pid)) {
+            let held = locks::held_by((self.disks, pid));
+            if held.iter().any(|(file, lock)| premises::guards_others(pid, *file, lock)) {
+                records.extend(self.premises.records(reader, |path| self.place_of(path)));
+            }
+            for (file, lock) in held {
                 let target = Path::new(&lock.path);
                 // Others may add to a log as soon as it is unlocked.
                 if sight::flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND == 0)
