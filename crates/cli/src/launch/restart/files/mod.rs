@@ -23,6 +23,7 @@ mod owners;
 pub mod premises;
 mod recorder;
 mod room;
+pub mod sections;
 mod sight;
 pub mod stash;
 mod survey;
@@ -33,6 +34,7 @@ mod undoing;
 mod users;
 mod versions;
 mod workplaces;
+pub mod written;
 
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};

@@ -1,103 +1,176 @@
-//! What a worker has found under a lock that it still has at a checkpoint. It goes on relying on that, and never looks again. But the
-//! lock is free from a failure until the job has gone back, so a rival may have done the very work that the worker had found undone.
+//! Noting a checkpoint's [`Premises`], and refusing to resume it under others.
 //!
-//! Only a lock on what rivals do not change counts: an empty file, a directory, or a file that is open only for reading. Any other
-//! guards its own file, which is compared as an input.
+//! Nothing shows which variables a program has used, since an interpreter copies them all. So one counts if the program or
+//! one of its scripts has its name anywhere, unless it describes the session or the machine.
 
-use super::looks::{answer_of, is_alike, question_of, without_links};
+use super::TRUST_VARIABLE;
 use super::own::Own;
-use super::{caches, sight};
-use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Answer, CheckpointId, Lock, Peer, Place, Question, Record, UndoLog};
-use lockclock_sys::warden::{Inquiry, Measure};
+use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
+use crate::launch::nodes::environment;
+use crate::launch::restart::state::Term;
+use crate::launch::setting::Setting;
+use lockclock_node::program::find_program_on;
+use lockclock_node::seal::fingerprint;
+use lockclock_protocol::restart::{Driver, Heritage, Peer, Place, Premises, Reading, Record, Version};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::io::ErrorKind;
-use std::os::fd::RawFd;
-use std::os::unix::fs::MetadataExt;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-/// The most names that are kept of one worker's section. Later ones are left out.
-const MAX_NAMES: usize = 10_000;
+/// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
+const OF_THE_SESSION: &str = "_ PATH LD_* HOME USER LOGNAME MAIL SHELL SHLVL PWD OLDPWD HOST HOSTNAME TMP TEMP TMPDIR \
+    LANG LANGUAGE LC_* TERM* COLORTERM LINES COLUMNS DISPLAY PS1 STY WINDOW TMUX* SSH_* XDG_* DBUS_* KRB5* SUDO_* \
+    ENVIRONMENT LOCKCLOCK_* OMP_* GOMP_* KMP_* SLURM* SRUN_* PMI* OMPI_* PBS_* LSB_* LSF_* SGE_* JOB_ID";
+/// But these say which task of an array the job is.
+const OF_THE_TASK: [&str; 5] =
+    ["SLURM_ARRAY_TASK_ID", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "LSB_JOBINDEX", "SGE_TASK_ID"];
+/// The most letters of a name that is likely to be part of some word by chance.
+const SHORT_NAME: usize = 3;
 
-/// One machine's, for each worker since it last asked for a lock. They outlast checkpoints.
-#[derive(Default)]
-pub struct Premises(BTreeMap<WorkerId, Section>);
-
-#[derive(Default)]
-struct Section {
-    /// As in [`Inquiry::locks`].
-    locks: u64,
-    /// Nothing for what it polls, since it waits for that to change.
-    answers: BTreeMap<(PathBuf, Question), Option<Answer>>,
+/// This member's part of the next checkpoint's: what it has seen read since the last, and what it `answers_for` of that one's.
+pub fn gather(
+    term: &Term,
+    Heritage { manifest, undo }: &Heritage,
+    answers_for: impl Fn(&Place) -> bool,
+) -> Premises {
+    let (setting, earlier, mut premises) = (&term.warden.setting, &manifest.premises, Premises::default());
+    if setting.variable(TRUST_VARIABLE).is_none() {
+        premises.sources = earlier.sources.clone();
+        premises.sources.retain(|place, _| answers_for(place));
+        add_sources(&mut premises, readings(undo.outstanding()), setting);
+    }
+    if term.place() == 0 {
+        premises.variables = variables(setting);
+    }
+    premises
 }
 
-/// Whether a name gives the same answer now. One that cannot be looked at proves nothing.
-fn still_holds(path: &Path, question: Question, then: &Answer) -> Option<bool> {
-    caches::renew([path]);
-    let found = match if question == Question::Name { fs::symlink_metadata(path) } else { fs::metadata(path) }
-    {
-        Ok(it) => {
-            Some(Measure { mode: it.mode(), length: it.len(), modified: (it.mtime(), it.mtime_nsec()) })
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        Err(_) => return None,
+/// For a job that is resumed: fails if what this member can see of them has changed.
+pub fn check(term: &Term, heritage: &Heritage) -> Result<(), String> {
+    check_sources(heritage, term.me(), &term.incarnation.members)?;
+    // At the job's start there is no old value.
+    if term.place() == 0 && heritage.manifest.roster.is_some() {
+        check_variables(&heritage.manifest.premises, &term.warden.setting)?;
+    }
+    Ok(())
+}
+
+fn readings<'a>(records: impl Iterator<Item = &'a Record>) -> impl Iterator<Item = &'a Reading> {
+    records.filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
+}
+
+/// Those of this command that may be the program's parameters.
+fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
+    let may_count = |name: &str| {
+        let matches = |it: &str| it.strip_suffix('*').map_or(it == name, |start| name.starts_with(start));
+        OF_THE_TASK.contains(&name) || !OF_THE_SESSION.split(' ').any(matches)
     };
-    Some(is_alike(then, &answer_of(found)))
+    let all = environment(setting).into_iter().filter(|(name, _)| may_count(&name.to_string_lossy()));
+    all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
 }
 
-/// Whether a process has this lock for the sake of other files.
-pub fn guards_others(pid: u32, file: RawFd, lock: &Lock) -> bool {
-    let is_read_only = || sight::flags_of(pid, file).is_some_and(|it| it & libc::O_ACCMODE == libc::O_RDONLY);
-    lock.is_exclusive
-        && (is_read_only() || fs::metadata(format!("/proc/{pid}/fd/{file}")).is_ok_and(|it| it.len() == 0))
-}
-
-impl Premises {
-    pub fn note(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: &Answer, is_polled: bool) {
-        let question = question_of(inquiry);
-        if inquiry.locks == 0 || question == Question::Entries {
-            return;
-        }
-        let section = self.0.entry(worker).or_default();
-        if std::mem::replace(&mut section.locks, inquiry.locks) != inquiry.locks {
-            section.answers.clear();
-        }
-        let key = (PathBuf::from(&inquiry.path), question);
-        if section.answers.get(&key).map_or(section.answers.len() < MAX_NAMES, Option::is_some) {
-            section.answers.insert(key, (!is_polled).then(|| answer.clone()));
-        }
-    }
-
-    /// The records of a worker's, at a checkpoint. What has changed while it had the lock is not guarded by that.
-    pub fn records(&self, worker: WorkerId, place_of: impl Fn(&Path) -> Place) -> Vec<Record> {
-        let answers = self.0.get(&worker).into_iter().flat_map(|it| &it.answers);
-        let record = |((path, question), answer): (&(PathBuf, Question), &Option<Answer>)| {
-            let answer = answer.clone().filter(|it| still_holds(path, *question, it) == Some(true))?;
-            Some(Record::Premise(place_of(path), *question, answer.into()))
-        };
-        answers.filter_map(record).collect()
-    }
-}
-
-/// Fails if another program has changed one that this member can see.
-pub fn check(log: &UndoLog, checkpoint: CheckpointId, me: Peer) -> Result<(), String> {
-    let polled = log
-        .records()
-        .filter_map(|it| if let Record::Polled(place, _) = it { Some(place.path()) } else { None });
-    let (own, polled) = (Own::of(log), BTreeSet::from_iter(polled));
-    for record in log.records_after(checkpoint) {
-        if let Record::Premise(place, question, then) = record
-            && place.disks.is_none_or(|disks| disks == me.disks)
-            && !polled.contains(place.path())
-            && still_holds(place.path(), *question, then) == Some(false)
-            && !own.has_name(&without_links(place.path(), *question))
+fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, setting: &Setting) {
+    let named = super::paths_in(setting.program[1..].iter().cloned());
+    let named = BTreeSet::from_iter(named.iter().flat_map(fs::canonicalize));
+    for Reading { place, target, version, .. } in readings {
+        let at = |path: &Path| Place { disks: place.disks, path: path.into() };
+        let target = Path::new(target);
+        if named.contains(target) || is_own_module(target) {
+            premises.add_source(at(target), *version);
+        } else if let Some(module) = module_of(target).filter(|it| is_own_module(it))
+            && let Some(version) = version_of(&module)
         {
+            premises.add_source(at(&module), version);
+        }
+    }
+}
+
+/// Installed modules are like the system's libraries, of which each machine has its own.
+fn is_own_module(path: &Path) -> bool {
+    let is_installation = |it: &Path| {
+        it.file_name().is_some_and(|name| name.as_bytes().starts_with(b"python"))
+            && it.parent().is_some_and(|above| above.ends_with("lib") || above.ends_with("lib64"))
+    };
+    path.extension().is_some_and(|it| it == "py") && !path.ancestors().any(is_installation)
+}
+
+/// Python reads `__pycache__/NAME.TAG.pyc` in place of `NAME.py`.
+fn module_of(cached: &Path) -> Option<PathBuf> {
+    let folder = cached.parent().filter(|it| it.ends_with("__pycache__"))?.parent()?;
+    Some(folder.join(cached.file_prefix()?).with_extension("py"))
+}
+
+fn differs(path: &Path, then: &Version) -> io::Result<bool> {
+    let status = fs::metadata(path)?;
+    Ok(status.is_file()
+        && !is_untouched(&status, then)
+        && (status.len() != then.length || begins_with(path, then)? == Some(false)))
+}
+
+/// Fails if a source has changed that is on this member's disks, or on those of no member.
+fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Peer]) -> Result<(), String> {
+    let own = Own::of(undo);
+    // What the job has read or changed since the checkpoint is judged by the log.
+    let read = BTreeSet::from_iter(readings(undo.records()).map(|it| &it.target));
+    for (place, version) in &manifest.premises.sources {
+        let is_others = |disks| disks != me.disks && members.iter().any(|it| it.disks == disks);
+        let is_excused =
+            place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_name(place.path());
+        // One that is gone or closed, as a staged input may be, asks no other question.
+        if !is_excused && differs(place.path(), version).unwrap_or(false) {
             return Err(format!(
-                "{} has changed since the program looked at it under a lock, which another may have had meanwhile; the files are left as they are",
+                "{} has changed since the program read it, and the job would go on with the old one; put that back, or \
+                 remove --data to start anew, or set {TRUST_VARIABLE}=1",
                 place.path().display()
             ));
         }
     }
     Ok(())
+}
+
+/// Fails if this command has another value for a variable that the program names.
+fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
+    let now = variables(setting);
+    let changed = now.keys().chain(then.variables.keys()).filter(|&it| now.get(it) != then.variables.get(it));
+    let changed = Vec::from_iter(changed);
+    if changed.is_empty() {
+        return Ok(());
+    }
+    let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]);
+    let scripts = then.sources.iter().filter(|it| it.1.length <= SMALL_BYTES).map(|it| it.0.path());
+    let texts = program.iter().map(PathBuf::as_path).chain(scripts).flat_map(fs::read);
+    // The text of `python -c` is an argument.
+    for text in texts.chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())) {
+        if let Some(name) = changed.iter().find(|it| names(&text, it.as_bytes())) {
+            return Err(format!(
+                "the variable {} is not as it was, and the job would go on with the old value; give it that, or remove \
+                 --data to start anew, or set {TRUST_VARIABLE}=1",
+                name.display()
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// A linker may make a string the end of another, and Fortran's follow each other with no gap. But a name as short as `CC`
+/// is part of too many words, so that must stand alone.
+fn names(text: &[u8], name: &[u8]) -> bool {
+    let stands_alone = |at: usize| {
+        text[..at].last().is_some_and(|it| b"\0\"'${".contains(it))
+            && text.get(at + name.len()).is_none_or(|it| !it.is_ascii_alphanumeric() && *it != b'_')
+    };
+    memchr::memmem::find_iter(text, name).any(|at| name.len() > SHORT_NAME || stands_alone(at))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_name_counts_only_where_it_stands_alone() {
+        let text = b"GCC: 12\0NZ\0SNAPSHOT\0environ['NX'] $DT \"NYQUIST\"";
+        let found = ["CC", "NZ", "SHOT", "NX", "DT", "NY"].map(|name| names(text, name.as_bytes()));
+        assert_eq!(found, [false, true, true, true, true, false]);
+    }
 }

@@ -111,7 +111,7 @@ impl Recorder {
     /// Notes what a worker has found. The program does not wait for that record.
     pub fn note_look(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: Answer) {
         let key = (PathBuf::from(&inquiry.path), question_of(inquiry));
-        self.premises.note(
+        self.sections.note(
             worker,
             inquiry,
             &answer,

@@ -79,7 +79,7 @@ pub struct Recorder {
     /// The name that the last change was to make, if something that the log does not know had that.
     taken: Option<PathBuf>,
     looks: looks::Looks,
-    premises: super::premises::Premises,
+    sections: super::sections::Sections,
     /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
     unstashed_bytes: u64,
@@ -126,9 +126,9 @@ impl Recorder {
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
         let are_durable = self.stashes.are_durable;
-        let premises = std::mem::take(&mut self.premises);
+        let sections = std::mem::take(&mut self.sections);
         *self =
-            Self { looks, premises, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
+            Self { looks, sections, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
         self.stashes.are_durable = are_durable;
     }
 

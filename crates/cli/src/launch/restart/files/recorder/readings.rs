@@ -3,7 +3,7 @@
 use super::Recorder;
 use crate::launch::restart::files::links::links_of;
 use crate::launch::restart::files::names::unresolved;
-use crate::launch::restart::files::{locks, premises, sight, versions};
+use crate::launch::restart::files::{locks, sections, sight, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Place, Reading, Record, Seen};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
@@ -50,8 +50,8 @@ impl Recorder {
         let mut records = Vec::new();
         for (reader, pid) in workers {
             let held = locks::held_by((self.disks, pid));
-            if held.iter().any(|(file, lock)| premises::guards_others(pid, *file, lock)) {
-                records.extend(self.premises.records(reader, |path| self.place_of(path)));
+            if held.iter().any(|(file, lock)| sections::guards_others(pid, *file, lock)) {
+                records.extend(self.sections.records(reader, |path| self.place_of(path)));
             }
             for (file, lock) in held {
                 let target = Path::new(&lock.path);
