@@ -23,6 +23,7 @@ mod owners;
 pub mod premises;
 mod recorder;
 mod room;
+pub mod sections;
 mod sight;
 pub mod stash;
 mod survey;
