@@ -141,9 +141,14 @@ fn workers_have_the_users_mask_and_stack_limit() {
 #[test]
 fn a_login_that_hangs_is_named_under_restart() {
     let sandbox = Sandbox::new();
-    let script = format!("STUCK_HOST=127.0.0.3 ./lockclock run {REMOTE} --on-failure restart -- true");
-    assert!(remote_shell(&sandbox, &script).finish().failure().contains("host 127.0.0.3 does not answer"));
-    assert_nothing_left(&sandbox);
+    // The job starts without a minority of its machines.
+    for (hosts, starts) in [("--hosts 127.0.0.1,127.0.0.3", false), (REMOTE, true)] {
+        let script = format!("STUCK_HOST=127.0.0.3 ./lockclock run {hosts} --on-failure restart -- true");
+        let finished = remote_shell(&sandbox, &script).finish();
+        assert!(finished.stderr.contains("host 127.0.0.3 does not answer"), "{finished:?}");
+        assert_eq!(finished.status.success(), starts, "{finished:?}");
+        assert_nothing_left(&sandbox);
+    }
 }
 
 /// The ways in which a job's streams reach the command by other processes of lockclock's.
