@@ -152,24 +152,26 @@ struct Run<'a> {
 }
 
 impl Subject {
-    /// The job may have gone back to one checkpoint several times. Of its `runs`, the one that has come furthest is repeated.
+    /// The job may have gone back to one checkpoint several times. Each turn is that of the first of its `runs` to make the look,
+    /// and none follows a run that has polled. Later runs were shown old answers, and the log has those under times when they were
+    /// no longer true. Such a turn would carry the moment past looks that are still owed, and a wait for a change would never end.
     fn of(runs: Vec<Run>, disks: u64) -> Option<Self> {
         let mut all = Vec::new();
         for (number, run) in runs.iter().enumerate() {
-            all.extend(run.looks.iter().map(|it| (it.0, it.1.clone(), (!run.is_polled).then_some(number))));
+            all.extend(run.looks.iter().map(|it| (it.0, it.1.clone(), number)));
         }
         let mut differing = all.iter().filter(|it| it.1.is_some()).peekable();
         differing.peek()?;
         let disks = differing.all(|it| it.0.place.disks == Some(disks)).then_some(disks);
         all.retain(|it| disks.is_none() || it.0.place.disks == disks);
         all.sort_by_key(|it| it.0.seen.time);
-        let turns_of = |run| {
-            let last = all.iter().rposition(|it| it.2 == Some(run) && it.1.is_some() && it.0.times > 0);
-            let looks =
-                all[..last.map_or(0, |it| it + 1)].iter().enumerate().filter(|(_, it)| it.2 == Some(run));
-            Vec::from_iter(looks.flat_map(|(index, it)| std::iter::repeat_n(index, it.0.times as usize)))
-        };
-        let turns = (0..runs.len()).map(turns_of).max_by_key(Vec::len)?;
+        let mut turns = Vec::new();
+        for run in 0..runs.iter().take_while(|it| !it.is_polled).count() {
+            let looks = all.iter().enumerate().filter(|(_, it)| it.2 == run);
+            let made = looks.flat_map(|(index, it)| std::iter::repeat_n(index, it.0.times as usize));
+            turns.extend(made.skip(turns.len()));
+        }
+        turns.truncate(turns.iter().rposition(|&index| all[index].1.is_some()).map_or(0, |it| it + 1));
         let history = all.into_iter().map(|(look, difference, _)| (look.clone(), difference)).collect();
         Some(Self { history, turns, disks, ..Self::default() })
     }
@@ -385,6 +387,37 @@ mod tests {
         assert!(job.past.owed(&job.log, job.now).is_some());
         assert_eq!(["a"; 4].map(|name| job.looks(name).unwrap()), [1, 1, 2, 9]);
         assert!(job.past.is_over());
+    }
+
+    #[test]
+    fn a_wait_that_had_ended_ends_again_after_going_back_twice() {
+        // The second run stops short of "b", polls it, or comes further than the first.
+        for (polls, rest) in [(false, &[][..]), (true, &["b"]), (false, &["b", "gate"])] {
+            let mut job = Job::default();
+            [("gate", 0), ("gate", 9), ("b", 1)].into_iter().for_each(|it| job.sees(it.0, it.1));
+            job.goes_back();
+            assert_eq!(["gate"; 2].map(|name| job.looks(name).unwrap()), [0, 9]);
+            rest.iter().for_each(|name| job.sees(name, 1));
+            if polls {
+                job.add(Record::Polled(place("b"), Question::Target));
+            }
+            job.goes_back();
+            assert_eq!(["gate", "gate", "b"].map(|name| job.looks(name).unwrap()), [0, 9, 1]);
+            assert_eq!(job.looks("gate"), Some(if rest.contains(&"gate") { 1 } else { 9 }));
+            assert!(job.past.owed(&job.log, job.now).is_none());
+        }
+    }
+
+    #[test]
+    fn a_poll_that_going_back_has_cut_short_is_not_owed_the_next_time() {
+        let mut job = Job::default();
+        job.add(Record::Polled(place("flag"), Question::Target));
+        [("gate", 0), ("flag", 1), ("gate", 9), ("b", 1)].into_iter().for_each(|it| job.sees(it.0, it.1));
+        for _ in 0..2 {
+            job.goes_back();
+            assert_eq!(["gate", "flag", "gate"].map(|name| job.looks(name).unwrap()), [0, 1, 9]);
+        }
+        assert_eq!(job.looks("b"), Some(1));
     }
 
     #[test]
