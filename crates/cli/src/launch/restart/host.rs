@@ -13,6 +13,7 @@ use super::streams::Streams;
 use super::workers::bears_mark;
 use crate::status::picture::Picture;
 use crate::terminal::say;
+use crate::threads;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
@@ -60,12 +61,12 @@ pub fn serve(term: Term) -> Option<Picture> {
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
-        thread::spawn(move || super::input::spread(&term));
+        threads::spawn(move || super::input::spread(&term));
     }
     if term.place() == 0 {
         super::dismissals::announce(&term);
         let term = term.clone();
-        thread::spawn(move || complete(restart::conduct(&term)));
+        threads::spawn(move || complete(restart::conduct(&term)));
     }
     complete(restart::serve(&term, &mut machine));
     machine.nodes?.kill()
@@ -89,16 +90,13 @@ fn read_in_parts<T: Sync>(
     things: &[T],
     read: impl Fn(&T, &mut Share) -> Result<(), Failure> + Sync,
 ) -> Result<Vec<Share>, Failure> {
-    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
+    let readers = thread::available_parallelism().map_or(1, usize::from).min(MOST_READERS);
     let read_part = |things: &[T]| {
         let mut part = Share::default();
         things.iter().try_for_each(|thing| read(thing, &mut part)).map(|()| part)
     };
-    thread::scope(|scope| {
-        let parts = things.chunks(things.len().div_ceil(threads).max(1));
-        let readers = Vec::from_iter(parts.map(|things| scope.spawn(|| read_part(things))));
-        readers.into_iter().map(|reader| reader.join().expect("a panic aborts")).collect()
-    })
+    let parts = things.chunks(things.len().div_ceil(readers).max(1));
+    threads::side_by_side(parts, read_part).into_iter().collect()
 }
 
 impl Machine {
@@ -233,20 +231,6 @@ impl Machine {
         Ok(paths)
     }
 
-    /// For a job that resumes: fails if the shell has just emptied the file that had its output so far.
-    fn check_output(&self, Heritage { manifest, .. }: &Heritage) -> Result<(), String> {
-        let (ends, shown) =
-            (&self.term.warden.setting.ends, self.term.warden.with(|it| it.logic.agreement.shown()));
-        let is_lost = ends.is_emptied && self.term.place() == 0 && shown.max(manifest.output_offset) > 0;
-        match manifest.output_file.as_ref().filter(|_| is_lost && manifest.output_file == ends.output_file) {
-            Some(name) => Err(format!(
-                "{} had the job's output so far, and has been emptied; put it back, or do without, and resume with >> in place of >",
-                name.display()
-            )),
-            None => Ok(()),
-        }
-    }
-
     /// Waits for as long as `obstacle` finds something in the way of going back. If that lasts, it fails with that and this advice.
     fn outlast(
         &self,
@@ -290,7 +274,7 @@ impl Machine {
         })?;
         let wanted = wanted.part_of(me, members);
         let (sender, awaited) = std::sync::mpsc::channel();
-        let taker = thread::spawn(move || wanted.take(|path| _ = sender.send(path.to_owned())));
+        let taker = threads::spawn(move || wanted.take(|path| _ = sender.send(path.to_owned())));
         let mut last = awaited.recv().ok();
         self.outlast_lock(|| {
             last = awaited.try_iter().last().or(last.take());
@@ -392,7 +376,7 @@ impl Host for Machine {
                 files::check_workplaces(&heritage.undo, self.term.me(), incarnation.founder)?;
             }
             if is_resumed && !is_trusted {
-                self.check_output(heritage)?;
+                super::output::check_file(&self.term, &heritage.manifest)?;
                 files::premises::check(&self.term, heritage)?;
                 files::written::check_versions(&duty)?;
             }

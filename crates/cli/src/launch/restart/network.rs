@@ -4,6 +4,7 @@
 //! When one of those breaks, the incarnation has failed.
 
 use crate::launch::setting::Setting;
+use crate::threads;
 use anyhow::Context;
 use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
@@ -15,6 +16,8 @@ use lockclock_protocol::restart::{Beat, Note};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -52,6 +55,23 @@ pub struct Network {
     pub link: Option<Interface>,
     /// With `--mtu`.
     pub mtu: Option<usize>,
+}
+
+/// A way to send beats to one machine, or other messages that may be lost.
+pub struct BeatLink {
+    sender: Sender<Message>,
+    is_refused: Arc<AtomicBool>,
+}
+
+impl BeatLink {
+    pub fn send(&self, message: Message) {
+        self.sender.send(message).expect("its thread outlives it");
+    }
+
+    /// Whether the machine has answered the last try, and said that no warden listens there.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused.load(Relaxed)
+    }
 }
 
 /// The connections whose handshakes are under way, oldest first.
@@ -103,7 +123,7 @@ impl Network {
         let listener = TcpListener::bind(address)?;
         let (network, serve, strangers) =
             (Arc::new(self.clone()), Arc::new(serve), Arc::<Strangers>::default());
-        thread::spawn(move || {
+        threads::spawn(move || {
             for stream in listener.incoming() {
                 let Ok(stream) = stream.map(Arc::new) else {
                     thread::sleep(ACCEPT_GAP);
@@ -112,7 +132,7 @@ impl Network {
                 strangers.add(stream.clone(), MAX_STRANGERS + 2 * network.addresses.len());
                 let (network, serve, known, own) =
                     (network.clone(), serve.clone(), strangers.clone(), stream.clone());
-                let spawned = thread::Builder::new().spawn(move || {
+                let spawned = threads::spawn_within(2 * network.timeout, move || {
                     let sealed = network.accept(machine, own.clone());
                     known.remove(&own);
                     let Ok(mut sealed) = sealed else { return };
@@ -146,27 +166,34 @@ impl Network {
         SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
     }
 
-    /// A way to send beats to a machine, or other messages that may be lost. Each may connect anew, and those that have waited for that in vain are dropped.
-    pub fn beats_to(&self, machine: u16) -> Sender<Message> {
-        let (network, (sender, beats)) = (self.clone(), mpsc::channel());
-        thread::spawn(move || {
+    /// Each message may connect anew, and those that have waited for that in vain are dropped.
+    pub fn beats_to(&self, machine: u16) -> BeatLink {
+        let (network, (sender, beats), is_refused) =
+            (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
+        let link = BeatLink { sender, is_refused: is_refused.clone() };
+        threads::spawn(move || {
             let mut stream = None;
             while let Ok(message) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
-                stream = stream.or_else(|| network.connect(machine, network.timeout / 4).ok());
+                stream = stream.or_else(|| {
+                    let tried = network.connect(machine, network.timeout / 4);
+                    let error = tried.as_ref().err().map(io::Error::kind);
+                    is_refused.store(error == Some(io::ErrorKind::ConnectionRefused), Relaxed);
+                    tried.ok()
+                });
                 if stream.is_none() {
                     beats.try_iter().for_each(drop);
                 }
                 stream.take_if(|stream| stream.send(&message).is_err());
             }
         });
-        sender
+        link
     }
 
     /// A way to send notes to a machine. `fail` is called if one may have been lost.
     pub fn notes_to(&self, machine: u16, first: Beat, fail: impl FnOnce() + Send + 'static) -> Sender<Note> {
         let (network, (sender, notes)) = (self.clone(), mpsc::channel());
-        thread::spawn(move || network.carry(machine, first, notes).map_err(|_| fail()));
+        threads::spawn(move || network.carry(machine, first, notes).map_err(|_| fail()));
         sender
     }
 

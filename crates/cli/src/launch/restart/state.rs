@@ -3,26 +3,24 @@
 //! There is one lock. Those who work for an incarnation wait on it in plain, blocking code, and every wait ends with
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
+mod showing;
+
 use super::files::stash;
 use super::folder::Folder;
 use super::network::Network;
-use super::relay::Relay;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
-use crate::launch::event::Interrupted;
-use crate::launch::nodes::console::{Cut, sync_output, write_output_in_steps};
 use crate::launch::nodes::leftovers::Leftovers;
 use crate::launch::nodes::rewrites;
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
+use crate::threads;
 use crate::units::show_time;
-use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{
     self, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved,
 };
 use serde_bytes::ByteBuf;
-use signal_hook::consts::SIGPIPE;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
@@ -67,6 +65,8 @@ pub struct State {
     pub asked_to_stop: Option<Duration>,
     /// Whether any that has reached this warden was not passed on by a worker.
     pub is_machine_signalled: bool,
+    /// Whether its output can reach nobody any more, though Slurm still takes it.
+    pub has_lost_srun: bool,
 }
 
 impl State {
@@ -124,6 +124,7 @@ impl Warden {
             signalled: None,
             asked_to_stop: None,
             is_machine_signalled: false,
+            has_lost_srun: false,
         });
         let changed = Condvar::new();
         Self {
@@ -309,7 +310,7 @@ impl Term {
     /// A thread that puts the notes of the undo log on disk, in their order, and only then has them handled.
     fn start_scribe(&self) -> Sender<(Peer, Note)> {
         let (term, (sender, notes)) = (self.clone(), mpsc::channel());
-        std::thread::spawn(move || {
+        threads::spawn(move || {
             notes.into_iter().try_for_each(|(from, note)| {
                 let _journal = term.lock_journal();
                 term.check(&term.warden.lock())?;
@@ -344,7 +345,7 @@ impl Driver for Term {
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
             needs_whole_lines: setting.ends.is_slurms && super::relay::may_keep_lines(),
-            output_file: setting.ends.output_file.as_deref(),
+            output_file: showing::destination(&self.warden),
             empties_output: setting.ends.is_emptied,
         }
     }
@@ -406,45 +407,12 @@ impl Driver for Term {
     }
 
     fn show(&self, offset: u64, output: &[u8]) {
-        if self.warden.lock().logic.is_output_cut {
-            return;
-        } else if self.warden.streams == Streams::Heads {
+        if self.warden.streams == Streams::Own {
+            showing::show(self, offset, output);
+        } else if !self.warden.lock().logic.is_output_cut {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
-            return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
+            pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
-        // The initiator of an earlier incarnation may still be writing the same bytes to a slow reader.
-        let _turn = io::stdout().lock();
-        let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
-        let start = offset + (output.len() - rest.len()) as u64;
-        // If this machine is lost, the others show again whatever they have not heard of.
-        let relay = (self.warden.setting.ends.is_slurms && !rest.is_empty()).then(Relay::own).flatten();
-        let note = |count: usize| {
-            if relay.is_none() {
-                self.warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
-            }
-        };
-        let is_stopping = || self.warden.lock().signalled.is_some();
-        let outcome = match write_output_in_steps(rest, note, is_stopping) {
-            Err(Cut::Stalled(count)) => return self.cut_output(start + count as u64),
-            Err(Cut::Broken) if is_stopping() => {
-                return self.warden.with(|state| state.logic.is_output_cut = true);
-            }
-            Err(Cut::Broken) => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
-            Ok(()) if self.warden.folder.is_some() && !rest.is_empty() => {
-                sync_output().map_err(Ending::failed)
-            }
-            Ok(()) => Ok(()),
-        };
-        // SIGTERM leaves little time for a last checkpoint.
-        if let (Some(relay), Ok(())) = (relay, &outcome)
-            && let Err(why) = relay.await_delivery(is_stopping)
-        {
-            return self.warden.with(|state| state.logic.agreement.give_up(Ending::failed(why.to_owned())));
-        }
-        self.warden.with(|state| match outcome {
-            Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
-            Err(ending) => state.logic.agreement.end(ending),
-        });
     }
 
     fn rewrite(&self, all: &[restart::Rewrite]) -> Result<(), Over> {
@@ -456,6 +424,13 @@ impl Driver for Term {
             tell(&Up::Rewrite(self.incarnation.number, rewrite));
             self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))
         })
+    }
+
+    fn bar(&self, what: &str) -> Result<(), Over> {
+        // Its lock keeps this warden to one change at a time.
+        let recorder = self.with(|state| state.run.workers.recorder.clone())?;
+        let recorder = recorder.lock().expect("a panic aborts");
+        complete(self.log(recorder.interval, vec![restart::Record::Irreversible(what.into())]))
     }
 
     fn outwait_sigterm(&self) -> Result<(), Failure> {

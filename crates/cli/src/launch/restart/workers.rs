@@ -8,6 +8,7 @@ use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
 use super::{beginnings, inquiries};
+use crate::threads;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
@@ -45,14 +46,14 @@ impl Door {
         let (term, accepting) = (term.clone(), listener.try_clone()?);
         for chore in [hash_inputs, watch_locks, super::user_signals::pass_on] {
             let term = term.clone();
-            thread::spawn(move || chore(&term));
+            threads::spawn(move || chore(&term));
         }
-        thread::spawn(move || {
+        threads::spawn(move || {
             for socket in accepting.incoming() {
                 match socket {
                     Ok(socket) if is_own_users(&socket) => {
                         let term = term.clone();
-                        thread::spawn(move || serve(&term, &Arc::new(socket)));
+                        threads::spawn(move || serve(&term, &Arc::new(socket)));
                     }
                     Ok(_) => {}
                     // The door has been shut.
@@ -181,7 +182,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::UnwatchedChild => {
                 if !std::mem::replace(&mut is_watching, true) {
                     let (term, socket) = (term.clone(), Arc::downgrade(socket));
-                    thread::spawn(move || watch_children(&term, peer.pid, || socket.strong_count() > 0));
+                    threads::spawn(move || watch_children(&term, peer.pid, || socket.strong_count() > 0));
                 }
                 term.with(|state| state.run.failures.note_look(pid, true)).and_then(|()| grant())?
             }
@@ -245,6 +246,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let id = term.with(|state| state.logic.heritage.as_ref()?.undo.new_id())?;
                 warden::send(socket, &encode(&ToWorker::Id(id))).map_err(|_| Over)?
             }
+            FromWorker::AskOutputFile => {
+                let file = super::output::identity(term)?;
+                warden::send(socket, &encode(&ToWorker::OutputFile(file))).map_err(|_| Over)?
+            }
+            FromWorker::Gather(occasion) => match super::output::gather(term, id, occasion)? {
+                true => go()?,
+                false => warden::send(socket, &encode(&ToWorker::Again)).map_err(|_| Over)?,
+            },
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
@@ -261,13 +270,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 match worker.phase {
                     Phase::Unborn(_) => {
                         worker.phase = Phase::Restored;
-                        state
-                            .run
-                            .nodes
-                            .spool
-                            .iter()
-                            .filter(|_| id == WorkerId(0))
-                            .for_each(|it| it.note_restored());
+                        if let Some(spool) = state.run.nodes.spool.as_ref().filter(|_| id == WorkerId(0)) {
+                            let heritage = state.logic.heritage.as_ref();
+                            spool.note_restored(heritage.and_then(|it| it.manifest.rewrites.last()));
+                        }
                     }
                     _ => drop(go()),
                 }
