@@ -473,7 +473,8 @@ impl Host for Machine {
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
         let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
         let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
-        recorder.stashes.are_durable = term.warden.folder.is_some();
+        recorder.stashes.data =
+            setting.data.as_ref().map(|it| it.path.canonicalize().unwrap_or_else(|_| it.path.clone()));
         let heritage = term.with(|state| state.logic.heritage.clone())?;
         heritage.iter().for_each(renew_caches);
         let log = heritage.map(|it| it.undo);

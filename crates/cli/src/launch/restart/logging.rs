@@ -1,6 +1,6 @@
 //! Bringing what a machine's recorder finds into the undo log.
 
-use super::files::Recorder;
+use super::files::{Recorder, stash};
 use super::state::{Term, complete};
 use lockclock_protocol::restart::{Driver, Over, Record};
 
@@ -14,7 +14,13 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
     for path in recorder.stashes.take_new() {
         term.warden.note_stash(recorder.interval, path);
     }
+    let is_final = records.iter().any(|it| matches!(it, Record::Irreversible(_)));
     complete(term.log(recorder.interval, records))?;
+    // Nothing will be put back from these any more, and the reason may be a child that would find them.
+    if is_final {
+        let stashes = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.stashes()))?;
+        stash::remove(stashes.iter().flatten());
+    }
     recorder.note_logged();
     Ok(recorder.is_settled())
 }

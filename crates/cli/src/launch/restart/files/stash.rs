@@ -27,8 +27,8 @@ const SPARE_BYTES: u64 = 32 << 20;
 /// One machine's, in one interval.
 #[derive(Default)]
 pub struct Stashes {
-    /// Whether they must outlast a power cut.
-    pub are_durable: bool,
+    /// The job's `--data`. With that they must outlast a power cut.
+    pub data: Option<PathBuf>,
     by_device: BTreeMap<u64, Stash>,
     /// Those that have been made since the last [`Self::take_new`].
     new: Vec<PathBuf>,
@@ -42,12 +42,9 @@ struct Stash {
 }
 
 impl Stash {
-    /// It goes where the program is least likely to list, rename or remove it: in the job's own directory, or else as high
-    /// above the file as this user may write.
-    fn create(device: u64, original: &Path) -> io::Result<Self> {
+    fn create(device: u64, original: &Path, data: Option<&Path>) -> io::Result<Self> {
         let name = format!("{STASH_PREFIX}{:016x}", u64::from_le_bytes(lockclock_node::seal::random()));
-        let above = Vec::from_iter(original.ancestors().skip(1).filter(|it| it.parent().is_some()));
-        let directories = FIRST_DIRECTORY.as_deref().into_iter().chain(above.into_iter().rev());
+        let directories = data.into_iter().chain(hiding_places(original, FIRST_DIRECTORY.as_deref()));
         let create = |directory: &Path| {
             let path = directory.join(&name);
             let file = File::options().write(true).create_new(true).mode(0o600).open(&path).ok()?;
@@ -57,6 +54,15 @@ impl Stash {
             directories.filter(|it| it.metadata().is_ok_and(|it| it.dev() == device)).find_map(create);
         found.ok_or_else(|| ErrorKind::PermissionDenied.into())
     }
+}
+
+/// The directories above a file and above the job's `own`. Those come first that the program and its children are least likely to
+/// list, rename or remove.
+fn hiding_places<'a>(original: &'a Path, own: Option<&'a Path>) -> Vec<&'a Path> {
+    let mut all = Vec::from_iter(original.parent().into_iter().chain(own).flat_map(Path::ancestors));
+    let is_used = |it: &Path| original.parent() == Some(it) || own.is_some_and(|own| it.starts_with(own));
+    all.sort_by_key(|it| (is_used(it), it.parent().is_none(), !original.starts_with(it), it.iter().count()));
+    all
 }
 
 fn free_beside(file: &File) -> io::Result<u64> {
@@ -91,7 +97,9 @@ impl Stashes {
         let Stash { path, file, length, .. } = match self.by_device.entry(device) {
             Entry::Occupied(stash) => stash.into_mut(),
             Entry::Vacant(place) => {
-                place.insert(Stash::create(device, original).inspect(|it| self.new.push(it.path.clone()))?)
+                let stash = Stash::create(device, original, self.data.as_deref())?;
+                self.new.push(stash.path.clone());
+                place.insert(stash)
             }
         };
         let new = *length..*length + bytes.len() as u64;
@@ -124,8 +132,8 @@ impl Stashes {
     pub fn sync(&mut self) -> io::Result<()> {
         for stash in self.by_device.values_mut().filter(|it| it.synced < it.length) {
             stash.synced = stash.length;
-            if self.are_durable || !is_local(&stash.path) {
-                super::sync([&*stash.path].into_iter(), self.are_durable).map_err(io::Error::other)?;
+            if self.data.is_some() || !is_local(&stash.path) {
+                super::sync([&*stash.path].into_iter(), self.data.is_some()).map_err(io::Error::other)?;
             }
         }
         Ok(())
@@ -164,6 +172,14 @@ pub fn remove<'a>(stashes: impl IntoIterator<Item = &'a PathBuf>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_jobs_own_directories_are_the_last_places() {
+        let places = |file, own| hiding_places(Path::new::<str>(file), Some(Path::new::<str>(own)));
+        assert_eq!(places("/scratch/me/job/out/image", "/scratch/me/job")[0], Path::new("/scratch"));
+        assert_eq!(places("/app/image", "/app")[0], Path::new("/"));
+        assert_eq!(places("/data/image", "/home/me")[0], Path::new("/home"));
+    }
 
     #[test]
     fn neighbouring_bytes_share_a_record_and_damage_is_found() {

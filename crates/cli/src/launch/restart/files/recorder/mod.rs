@@ -125,11 +125,11 @@ impl Recorder {
     /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
-        let are_durable = self.stashes.are_durable;
+        let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
         *self =
             Self { looks, sections, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
-        self.stashes.are_durable = are_durable;
+        self.stashes.data = data;
     }
 
     /// Whether the log says when this machine's children have run.
