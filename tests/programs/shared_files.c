@@ -6,6 +6,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -40,6 +41,11 @@ static void *scribble(void *unused) {
     return unused;
 }
 
+static void *print(void *unused) {
+    NEED(puts("1") >= 0 && !fflush(stdout));
+    return unused;
+}
+
 int main(int argc, char **argv) {
     const char *scene = argv[1];
     if (!strcmp(scene, "add")) {
@@ -51,6 +57,21 @@ int main(int argc, char **argv) {
         add();
     } else if (!strcmp(scene, "own_part")) {
         NEED(pwrite(open("data", O_WRONLY), "1", 1, 0) == 1);
+    } else if (!strcmp(scene, "mapped")) {
+        char *view = mmap(NULL, 4, PROT_READ | PROT_WRITE, MAP_SHARED, open("data", O_RDWR), 0);
+        NEED(view != MAP_FAILED && ++*view && !munmap(view, 4));
+    } else if (!strcmp(scene, "scattered")) {
+        int file = open("pages", O_RDWR);
+        char *view = mmap(NULL, LINES << 12, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        for (int round = 0; round < 3; round++) {
+            for (int page = 0; page < LINES; page += 1 + page % 3) NEED(view[page << 12]++ == round);
+            NEED(!msync(view, LINES << 12, MS_SYNC));
+        }
+    } else if (!strcmp(scene, "printed")) {
+        pthread_t thread;
+        int output = dup(1);
+        NEED(dup2(open("data", O_WRONLY), 1) == 1);
+        NEED(!pthread_create(&thread, NULL, print, NULL) && !pthread_join(thread, NULL) && dup2(output, 1) == 1);
     } else if (!strcmp(scene, "exclusive")) {
         NEED(open("made", O_WRONLY | O_CREAT | O_EXCL, 0600) >= 0);
     } else if (!strcmp(scene, "new")) {

@@ -40,6 +40,29 @@ fn a_neighbours_bytes_in_the_same_page_are_not_undone() {
 }
 
 #[test]
+fn nor_are_those_beside_what_the_job_has_stored_through_a_mapping_or_printed() {
+    for (scene, outcome) in [("mapped", "1007"), ("printed", "1\n07")] {
+        let play = play(scene);
+        await_later_time(&play.sandbox);
+        open(&play.sandbox, "data").write_all_at(b"7", 3).unwrap();
+        play.kill_a_node();
+        await_words(&play.job, " back to ");
+        play.open("one");
+        assert_eq!(assert_stops(play, "another program has written to"), outcome);
+    }
+}
+
+#[test]
+fn a_job_that_is_alone_with_such_a_file_goes_back() {
+    for (scene, outcome) in [("mapped", "1000"), ("printed", "1\n00"), ("scattered", "0000")] {
+        let sandbox = stage_with_data();
+        sandbox.shell("truncate -s 2M pages").finish().success();
+        let sandbox = assert_goes_back(Play::on(sandbox, NEVER, scene));
+        assert_eq!(fs::read_to_string(sandbox.path("data")).unwrap(), outcome);
+    }
+}
+
+#[test]
 fn nor_is_a_change_between_two_of_the_jobs() {
     let sandbox = stage_with_data();
     let job = sandbox

@@ -105,7 +105,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         let file =
             if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
         let mut needs_flush = false;
-        let is_settled = record(term, |recorder| {
+        record(term, |recorder| {
             let records = recorder.prepare_burst(id, pid, change, writer);
             needs_flush = file.is_some_and(|file| recorder.needs_flush(pid, file));
             records
@@ -114,7 +114,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
         }
         let answer = if needs_flush { ToWorker::Flush } else { ToWorker::Lease }(await_lease(term)?);
-        warden::send(socket, &encode(&answer)).map(|()| is_settled).map_err(|_| Over)
+        warden::send(socket, &encode(&answer)).map_err(|_| Over)
     };
     let (machine, founder) = term.command();
     let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
@@ -134,8 +134,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
-            FromWorker::Write(change, writer) => write(change, Some(writer)).map(drop)?,
-            FromWorker::Change(change) if change.is_write() => settle(write(change, None)?)?,
+            FromWorker::Write(change, writer) => write(change, writer)?,
             FromWorker::Wrote(thread, outcome) => {
                 recorder.lock().expect("a panic aborts").note_outcome(pid, thread, outcome);
                 settle_looks()?

@@ -17,6 +17,7 @@ pub use line::{copies, forget_socket, hold_lease, socket};
 pub use own_output::gather_output;
 pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
+pub use writes::{storing, write_own};
 
 use super::{
     close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
@@ -24,10 +25,9 @@ use super::{
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::signalfd;
-use crate::base::spans::Span;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::system_calls::Deed;
-use changes::{bytes, change_of, is_refused_rename, moved_by, reading, takes_nothing, use_of_extras};
+use changes::{change_of, is_refused_rename, moved_by, reading, takes_nothing, use_of_extras};
 use libc::*;
 use line::{Verdict, announce, ask_for_lease, drawn_before, note_drawn, notify, tell_warden};
 use lockclock::runtime::{self, pause};
@@ -251,20 +251,6 @@ fn make_in_two_steps(call: SystemCall) -> Emulated {
         close_untrapped(file);
         cut.map(|()| 0)
     }))
-}
-
-/// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
-pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
-    if is_active() {
-        let tell = move || {
-            runtime::privately(|| {
-                bytes(Span { descriptor: file, offset, length: length as u64 }, 0).map(announce)
-            })
-        };
-        if runtime::on_private_stack(tell).is_some() {
-            hold_lease();
-        }
-    }
 }
 
 /// To follow such stores, if the file may be on a network's file system. A frozen machine would send them when it wakes.

@@ -155,20 +155,22 @@ impl File<'_> {
 }
 
 fn store_here(file: BorrowedFd, pages: Vec<Stores>) -> Result<(), Errno> {
-    for (offset, stores) in pages {
-        let (Some(&(first, _)), Some(&(last, _))) = (stores.first(), stores.last()) else { continue };
-        let length = usize::from(last - first) + 1;
-        restart::files::before_write(file.as_raw_fd(), Some(offset + u64::from(first)), length);
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel picks a free address, and each place is within the page and the file.
-        unsafe {
-            let real = mmap(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::SHARED, file, offset)?;
-            restart::files::hold_lease();
-            stores.iter().for_each(|&(at, byte)| real.cast::<u8>().add(at.into()).write_volatile(byte));
-            munmap(real, PAGE_SIZE)?;
+    let part = |(offset, stores): &Stores| {
+        Some(offset + u64::from(stores.first()?.0)..offset + u64::from(stores.last()?.0) + 1)
+    };
+    restart::files::storing(file.as_raw_fd(), pages.iter().filter_map(part), || {
+        for (offset, stores) in pages.iter().filter(|it| !it.1.is_empty()) {
+            let access = ProtFlags::READ | ProtFlags::WRITE;
+            // SAFETY: the kernel picks a free address, and each place is within the page and the file.
+            unsafe {
+                let real = mmap(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::SHARED, file, *offset)?;
+                restart::files::hold_lease();
+                stores.iter().for_each(|&(at, byte)| real.cast::<u8>().add(at.into()).write_volatile(byte));
+                munmap(real, PAGE_SIZE)?;
+            }
         }
-    }
-    restart::files::after_stores(file.as_raw_fd())
+        restart::files::after_stores(file.as_raw_fd())
+    })
 }
 
 type Work<A, R> = fn(BorrowedFd, A) -> Result<R, Errno>;

@@ -179,12 +179,10 @@ impl Window {
         changed: &[Range<usize>],
         stores: impl Iterator<Item = Stores>,
     ) -> Result<(), Errno> {
-        for piece in changed {
-            restart::files::before_write(file.as_raw_fd(), Some(self.offset_of(piece.start)), piece.len());
-        }
+        let parts = changed.iter().map(|piece| self.offset_of(piece.start)..self.offset_of(piece.end));
         let (access, length) = (ProtFlags::READ | ProtFlags::WRITE, self.range.len());
         // SAFETY: the kernel picks a free address, and only bytes within the file are stored to.
-        unsafe {
+        restart::files::storing(file.as_raw_fd(), parts, || unsafe {
             let real = mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, self.offset)?;
             for (offset, stores) in stores {
                 let page = real.cast::<u8>().add((offset - self.offset) as usize);
@@ -194,7 +192,7 @@ impl Window {
                 }
             }
             munmap(real, length)
-        }
+        })
     }
 
     /// The same for a file that is open in another process, is on a network's file system, or is sealed.

@@ -563,8 +563,7 @@ fn write_all(index: usize, mut rest: &[u8]) -> Result<(), c_int> {
     let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
     while !rest.is_empty() {
         real_file::await_room();
-        files::before_write(stream.as_raw_fd(), None, rest.len());
-        match rustix::io::write(stream, rest) {
+        match files::write_own(stream.as_raw_fd(), rest) {
             Ok(count) => rest = &rest[count..],
             Err(Errno::INTR) => {}
             Err(error) => return Err(error.raw_os_error()),

@@ -10,7 +10,7 @@ use lockclock_node::seal::random;
 use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Place, Record, Stamp};
 use lockclock_sys::warden::{Outcome, Writer};
 use rangemap::RangeSet;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::Path;
@@ -42,8 +42,6 @@ pub struct Bursts {
     open: BTreeMap<(Thread, Birth), Open>,
     /// The file of each call whose outcome has yet to come.
     calls: BTreeMap<Thread, Birth>,
-    /// The files that have a burst which never ends.
-    endless: BTreeSet<Birth>,
 }
 
 struct Open {
@@ -164,13 +162,6 @@ impl Bursts {
         self.open.insert(key, open);
         let burst = Burst { id, place, found, bytes: claimed, guards, exact };
         last.and_then(Open::end).into_iter().chain([Record::Writing(Box::new(burst))]).collect()
-    }
-
-    /// The record for a change of which no outcome will be told, such as a store through a mapping.
-    pub fn prepare_untold(&mut self, place: Place, source: &Path) -> Option<Record> {
-        let found = sight(source).filter(|it| self.endless.insert(it.birth))?;
-        let (id, guards, exact) = (u64::from_le_bytes(random()), Vec::new(), None);
-        Some(Record::Writing(Box::new(Burst { id, place, found, bytes: ALL_BYTES, guards, exact })))
     }
 
     /// Takes the outcome of a thread's call. A worker does not look at a file that it has changed by name.

@@ -171,13 +171,13 @@ impl Recorder {
         self.record(worker, pid, change);
     }
 
-    /// The same for a change to one file. A `writer` is to [tell its outcome](Self::note_outcome).
+    /// The same for a change to one file. The `writer` is to [tell its outcome](Self::note_outcome).
     pub fn prepare_burst(
         &mut self,
         worker: WorkerId,
         pid: u32,
         change: Change,
-        writer: Option<Writer>,
+        writer: Writer,
     ) -> Vec<Record> {
         let open = |file: &RawFd| {
             let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
@@ -196,7 +196,7 @@ impl Recorder {
         self.note_change(worker, pid, change);
         if let Some((_, source)) = &file {
             // Other calls may ask for far more than they will write.
-            let is_exact = writer.is_some_and(|it| it.address.is_some());
+            let is_exact = writer.address.is_some();
             self.make_room(source, if is_exact { bytes.end - bytes.start } else { 0 });
         }
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
@@ -204,13 +204,9 @@ impl Recorder {
             if source != path {
                 self.save(&path, 0..0);
             }
-            match (self.known.get(&path).map(|it| it.place.clone()), writer) {
-                (Some(place), Some(writer)) => {
-                    let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
-                    self.records.extend(self.bursts.prepare(self.disks, call));
-                }
-                (Some(place), None) => self.records.extend(self.bursts.prepare_untold(place, &source)),
-                (None, _) => {}
+            if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
+                let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
+                self.records.extend(self.bursts.prepare(self.disks, call));
             }
         }
         self.take_records()
