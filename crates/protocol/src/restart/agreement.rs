@@ -110,6 +110,12 @@ impl Agreement {
         self.current.as_ref()
     }
 
+    /// The one warden that may count this one into a first incarnation.
+    #[cfg(test)]
+    pub(super) fn promise(&self) -> Option<Peer> {
+        self.own.promise
+    }
+
     /// How the job ended, if it has.
     pub fn ending(&self) -> Option<&Ending> {
         self.own.ending.as_ref().or(self.given_up.as_ref())

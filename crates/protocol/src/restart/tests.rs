@@ -179,7 +179,11 @@ impl World {
             self.wardens.iter().flatten().filter_map(|it| it.agreement.current()).max_by_key(|it| it.number);
         match known {
             None => {
-                assert!(self.wardens.iter().any(Option::is_none), "all have started again, and form no job")
+                // A founder that has died may have formed a job first, so a promise to it is never taken back.
+                let founder = self.wardens[0].as_ref().map(|it| it.me);
+                let is_bound = |it: &Warden| it.agreement.promise().is_some_and(|its| Some(its) != founder);
+                let is_prevented = self.wardens.iter().any(|it| it.as_ref().is_none_or(is_bound));
+                assert!(is_prevented, "all have started again, and form no job")
             }
             // Those who saw it chosen are dead, and the rest are too few to find that out. For all they can tell, the
             // others are only cut off, and have chosen another.
@@ -242,4 +246,9 @@ fn wardens_agree_and_never_go_back_behind_what_was_shown() {
             scope.spawn(move || (first..count).step_by(THREADS as usize).for_each(try_seed));
         }
     });
+}
+
+#[test]
+fn the_first_machine_may_die_again_before_a_job_has_formed() {
+    run(491);
 }
