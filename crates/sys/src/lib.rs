@@ -3,6 +3,7 @@
 //! Whatever a worker uses goes straight to the kernel and not through libc, whose functions
 //! `liblockclock.so` replaces and whose `errno` belongs to the program.
 
+pub mod address_space;
 pub mod ancestry;
 pub mod caller;
 pub mod channel;
@@ -14,6 +15,7 @@ pub mod futex;
 pub mod holds;
 pub mod image;
 pub mod pages;
+pub mod platform;
 pub mod process;
 pub mod source;
 pub mod spin;

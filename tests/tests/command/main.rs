@@ -1,6 +1,7 @@
 //! The command as its users meet it: launching, watching and ending jobs, and what it says when it cannot.
 
 mod basics;
+mod doctor;
 mod ending_signals;
 mod hostile;
 mod hosts;

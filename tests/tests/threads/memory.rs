@@ -20,6 +20,11 @@ fn by_default_a_mutex_passes_on_what_was_written_under_another() {
 }
 
 #[test]
+fn an_array_that_grows_in_small_steps_is_seldom_copied() {
+    Program::new("memory/growth.c").compare("--memory 640M", "").success();
+}
+
+#[test]
 fn a_signal_with_no_mutex_held_passes_on_what_came_before_it() {
     Program::new("memory/flag_and_signal.c").compare_under(&["auto", "release"], "");
 }

@@ -4,8 +4,10 @@ use super::Finding;
 use crate::units::show_size;
 use lockclock_node::program::find_library;
 use lockclock_node::seal;
+use lockclock_sys::image::ImageFile;
 use lockclock_sys::pages::{Mechanism, Pages};
 use lockclock_sys::process::{Layout, Recipe};
+use lockclock_sys::{address_space, platform};
 use rustix::process::{Resource, WaitOptions, getrlimit, waitpid};
 use std::ffi::CString;
 use std::os::unix::ffi::OsStringExt;
@@ -24,7 +26,7 @@ pub fn examine() -> Vec<Finding> {
         limit("open files", Resource::Nofile, AMPLE_DESCRIPTORS, "-n"),
         limit("processes", Resource::Nproc, AMPLE_PROCESSES, "-u"),
     ];
-    [library(), processes(), detection(), address_space(), buffers(), sealing()]
+    [library(), kernel(), libc(), processes(), image(), detection(), address_space(), buffers(), sealing()]
         .into_iter()
         .chain(limits)
         .collect()
@@ -64,7 +66,7 @@ fn processes() -> Finding {
     };
     match (start(Layout::Random), start(Layout::Fixed)) {
         (Err(error), _) => Finding::fatal("workers", format!("cannot be started: {error}")),
-        (_, Err(error)) => Finding::poor(
+        (_, Err(error)) => Finding::for_ranks(
             "workers",
             format!(
                 "address randomisation cannot be turned off ({error}), so only --ranks works; let the container call personality()"
@@ -86,21 +88,45 @@ fn detection() -> Finding {
     }
 }
 
-fn address_space() -> Finding {
-    const STRICT: u64 = 2;
-    if let Some(bytes) = getrlimit(Resource::As).current {
-        let limit = show_size(bytes as f64);
-        Finding::poor(
-            "address space",
-            format!("is limited to {limit}; run `ulimit -v unlimited`, or keep --memory below that"),
-        )
-    } else if setting("/proc/sys/vm/overcommit_memory") == Some(STRICT) {
-        Finding::poor(
-            "address space",
-            "counts as memory here (vm.overcommit_memory is 2); keep --memory below the machine's",
-        )
+/// Features are tried, since vendors add them to older kernels and containers forbid them on newer ones.
+fn kernel() -> Finding {
+    let name = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    match platform::try_dispatch() {
+        Ok(()) => Finding::fine("kernel", format!("Linux {} can trap system calls", name.trim())),
+        Err(error) => Finding::for_ranks(
+            "kernel",
+            format!("cannot trap system calls ({error}); threads programs need Linux 5.11 or later"),
+        ),
+    }
+}
+
+fn libc() -> Finding {
+    const LEAST: [u32; 2] = [2, 34];
+    let version = platform::libc_version();
+    if version.split('.').map(|part| part.parse().unwrap_or(0)).ge(LEAST) {
+        Finding::fine("glibc", version)
     } else {
+        Finding::for_ranks(
+            "glibc",
+            format!("is {version}; threads programs with libraries need 2.34 or later"),
+        )
+    }
+}
+
+fn address_space() -> Finding {
+    address_space::lift_limits();
+    if address_space::has_room_for_thread() {
         Finding::fine("address space", "can be reserved freely")
+    } else {
+        let need = "is too small for threads programs, and ranks need several times --memory";
+        Finding::for_ranks("address space", format!("{need}{}", address_space::obstacle()))
+    }
+}
+
+fn image() -> Finding {
+    match ImageFile::create() {
+        Ok(_) => Finding::fine("shared memory", "can be made"),
+        Err(error) => Finding::fatal("shared memory", format!("cannot be made: {error}")),
     }
 }
 

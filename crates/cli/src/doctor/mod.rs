@@ -12,6 +12,7 @@ use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::ssh;
 use crate::launch::setting::FIRST_PORTS;
 use crate::options::{self, Consistency};
+use crate::terminal::FAILED;
 use crate::threads;
 use lockclock_marking::policy::Sharing;
 use lockclock_node::control;
@@ -51,8 +52,10 @@ pub struct DoctorOptions {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Grade {
     Fine,
-    /// Jobs run, but not all of them, or not well.
+    /// Jobs run, but not the largest, or not well.
     Poor,
+    /// Threads programs do not run.
+    OnlyRanks,
     /// Jobs do not run.
     Fatal,
 }
@@ -72,6 +75,10 @@ impl Finding {
 
     fn poor(subject: &str, text: impl Display) -> Self {
         Self { grade: Grade::Poor, ..Self::fine(subject, text) }
+    }
+
+    fn for_ranks(subject: &str, text: impl Display) -> Self {
+        Self { grade: Grade::OnlyRanks, ..Self::fine(subject, text) }
     }
 
     fn fatal(subject: &str, text: impl Display) -> Self {
@@ -198,14 +205,19 @@ fn conclude(machines: &[(String, Vec<Finding>)]) -> u8 {
             findings.iter().filter(|finding| index == 0 || finding.grade != Grade::Fine).collect();
         text += &format!("{name}{}\n", if shown.is_empty() { ": all is well" } else { "" });
         for Finding { grade, subject, text: said } in shown {
-            let grade = ["ok", "note", "FAULT"][*grade as usize];
+            let grade = ["ok", "note", "FAULT", "FAULT"][*grade as usize];
             text += &format!("  {grade:6}{subject}: {said}\n");
         }
     }
     let worst = machines.iter().flat_map(|(_, findings)| findings).map(|finding| finding.grade).max();
-    let fatal = worst == Some(Grade::Fatal);
-    crate::terminal::print(
-        &(text + if fatal { "Jobs will not run until the faults are mended.\n" } else { "Jobs will run.\n" }),
-    );
-    if fatal { crate::terminal::FAILED } else { 0 }
+    let (conclusion, status) = match worst {
+        Some(Grade::Fatal) => ("Jobs will not run until the faults are mended.\n", FAILED),
+        Some(Grade::OnlyRanks) => (
+            "No threads program will run until the faults are mended, though ranks that do not restart may.\n",
+            FAILED,
+        ),
+        _ => ("Jobs will run.\n", 0),
+    };
+    crate::terminal::print(&(text + conclusion));
+    status
 }

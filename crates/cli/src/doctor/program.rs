@@ -7,6 +7,7 @@ use lockclock_marking::class::{Class, classify, is_crates};
 use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_node::program::find_program;
+use lockclock_protocol::job::OnFailure;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -18,6 +19,9 @@ pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Resul
     let bytes = preflight::read_loadable(&found)?;
     let uses_crate = note::verdict(&*bytes).iter().flatten().any(is_crates);
     let sharing = if uses_crate || preflight::is_of_ranks(&bytes)? { Sharing::Regions } else { sharing };
+    if sharing != Sharing::Regions {
+        preflight::inspect(&found, OnFailure::Stop)?;
+    }
     let executable = found.canonicalize().with_context(|| format!("cannot find {}", found.display()))?;
     let class_of = |path: &Path| {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -6,6 +6,7 @@ use super::inside::privately;
 use super::memory::SharedMemory;
 use super::state::{RUNTIME, Runtime, disown};
 use super::{alarm, fault, handlers, lookahead, signals};
+use lockclock_sys::address_space;
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
 use rustix::process::getpid;
@@ -24,7 +25,10 @@ fn join() -> Runtime {
         let program = std::env::args_os().next().unwrap_or_else(|| "PROGRAM".into());
         fatal(format_args!("start this program with `lockclock run --ranks N -- {}`", program.display()));
     };
-    set_up(&description).unwrap_or_else(|error| fatal(format_args!("cannot join the job: {error}")))
+    set_up(&description).unwrap_or_else(|error| {
+        let obstacle = (error.kind() == io::ErrorKind::OutOfMemory).then(address_space::obstacle);
+        fatal(format_args!("cannot join the job: {error}{}", obstacle.unwrap_or_default()))
+    })
 }
 
 fn set_up(description: &str) -> io::Result<Runtime> {

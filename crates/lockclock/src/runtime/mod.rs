@@ -155,7 +155,8 @@ pub unsafe fn share(range: Range<usize>) {
     on_private_stack(move || {
         // SAFETY: the caller's promise.
         if let Err(error) = with_driver(|driver| unsafe { driver.memory().share(&range) }) {
-            fatal(format_args!("cannot share the memory at {range:#x?}: {error}"));
+            let obstacle = lockclock_sys::address_space::obstacle();
+            fatal(format_args!("cannot share the memory at {range:#x?}: {error}{obstacle}"));
         }
     });
 }

@@ -1,6 +1,6 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
-use super::{ALIGNMENT, handed, libcs, sealed};
+use super::{ALIGNMENT, class, handed, libcs, sealed};
 use crate::base::context::{Flag, in_program, is_child, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
@@ -203,7 +203,10 @@ unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
         if from == to && (room / 2..=room).contains(&size) {
             return block;
         }
-        let moved = to.allocate(size, ALIGNMENT, false);
+        // A class leaves room to grow by itself.
+        let is_vast = to == Heap::Shared && size > room.max(class::LARGEST);
+        let roomy = is_vast.then(|| super::allocate(super::with_room_to_grow(room, size), ALIGNMENT, false));
+        let moved = roomy.flatten().map_or_else(|| to.allocate(size, ALIGNMENT, false), |block| block as _);
         if !moved.is_null() {
             moved.copy_from_nonoverlapping(block, room.min(size));
             release(block);

@@ -46,6 +46,11 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
     CACHE.with(take).map(|taken| prepare(taken, size, zeroed))
 }
 
+/// The size to ask for when a block of `old` bytes must be copied to grow to `new`. One that grows in small steps is then copied seldom.
+pub fn with_room_to_grow(old: usize, new: usize) -> usize {
+    new.max(old + old / 8)
+}
+
 /// Zeroed pages for a mapping.
 pub fn allocate_mapping(size: usize) -> Option<usize> {
     let Some(class) = Class::fitting(size, PAGE_SIZE) else { return allocate(size, PAGE_SIZE, true) };

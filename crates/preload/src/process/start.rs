@@ -49,6 +49,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         }
         runtime::warn(format_args!("{report}"));
     }));
+    lockclock_sys::address_space::lift_limits();
     runtime::on_exhaustion(rights::blame_limit_on_memory);
     image::bypass_stubs();
     checkpoint::greet();

@@ -9,12 +9,12 @@ use crate::base::system_calls::Deed;
 use crate::remote::coherence;
 use crate::restart::{files, is_active};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RSI, c_int, siginfo_t, ucontext_t};
+use lockclock_sys::platform::PR_SET_SYSCALL_USER_DISPATCH;
 use rustix::io::Errno;
 use std::cell::Cell;
 use std::io;
 use std::sync::OnceLock;
 
-const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
 const PR_SYS_DISPATCH_ON: usize = 1;
 /// The `si_code` of such a signal.
 pub const SYS_USER_DISPATCH: c_int = 2;

@@ -90,6 +90,13 @@ impl Block {
         Ok(block)
     }
 
+    /// For a mapping that grows from `old` bytes to `new`, in whole pages. If memory allows, unmapped pages follow it.
+    pub fn make_to_grow(old: usize, new: usize, kind: Kind) -> Result<&'static mut Self, Errno> {
+        let block = Self::make(heap::with_room_to_grow(old, new), kind).or_else(|_| Self::make(new, kind))?;
+        block.mark(&(block.range().start + new..block.range().end), true);
+        Ok(block)
+    }
+
     /// Takes back the freed block that holds `address`, as a mapping of which no page is mapped.
     pub fn make_again(address: usize, kind: Kind) -> Option<&'static mut Self> {
         let room = heap::allocate_again(address)?;

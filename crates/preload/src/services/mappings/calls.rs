@@ -198,10 +198,14 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
         };
     } else if matches!(kind, Kind::PrivateFile | Kind::Patchwork) {
         refuse_resizing();
+    } else if Block::around(start.addr()).is_some_and(|block| after.end <= block.range().end)
+        && replace(before.end..after.end, kind, None, false).is_ok()
+    {
+        return Ok(start.addr());
     } else if flags == 0 {
         return Err(Errno::NOMEM);
     }
-    let moved = Block::make(new, kind)?.range().start;
+    let moved = Block::make_to_grow(before.len(), after.len(), kind)?.range().start;
     // SAFETY: the old mapping is the caller's, and the new one is longer.
     unsafe { start.copy_to_nonoverlapping(moved as _, before.len()) };
     unmap(before);
