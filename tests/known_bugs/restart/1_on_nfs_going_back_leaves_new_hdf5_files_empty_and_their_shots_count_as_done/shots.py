@@ -1,6 +1,10 @@
 """Writes an HDF5 file for each shot that has none yet. Only the control writes them with NumPy, which takes no lock."""
-import os, sys, time
-import h5py, numpy
+import os
+import sys
+import time
+
+import h5py
+import numpy
 
 names = [f"shot{shot}.h5" for shot in range(6)]
 for shot, name in enumerate(names):
