@@ -50,19 +50,21 @@ impl<'a> Users<'a> {
         let is_used = match is_local(path).then(|| is_open(path, false)).flatten() {
             Some(false) => false,
             Some(true) => was_guard || is_open(path, true) == Some(true) || is_locked(),
-            None => was_guard || !self.stale.contains(&now.ino()) && is_locked(),
+            None if !self.stale.contains(&now.ino()) && is_locked() => true,
+            // An HDF5 file is its own guard. Left there empty, it would pass for finished work.
+            None => return was_guard && self.has_only_own(now) == Some(false),
         };
-        is_used && !self.has_only_own(now)
+        is_used && self.has_only_own(now) != Some(true)
     }
 
-    /// Whether some processes can be seen to have it open, and all those are the job's.
-    fn has_only_own(&self, file: &Metadata) -> bool {
+    /// If some processes can be seen to have it open, whether all those are the job's.
+    fn has_only_own(&self, file: &Metadata) -> Option<bool> {
         let has_it = |pid: &u32| {
             let status = |number| fs::metadata(format!("/proc/{pid}/fd/{number}")).ok();
             descriptors_of(*pid).filter_map(status).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
         };
         let all = fs::read_dir("/proc").into_iter().flatten().flatten();
         let users = Vec::from_iter(all.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(has_it));
-        !users.is_empty() && users.into_iter().all(self.is_own)
+        (!users.is_empty()).then(|| users.into_iter().all(self.is_own))
     }
 }
