@@ -15,6 +15,9 @@ Both now ask the initiator, which has every member flush. It answers while it tr
 A worker compares the inode of each name that it looks at with the output's, which costs one more `stat`. From a match on it compares the descriptors that it reads too. A look that finds nothing held bars nothing.
 Starting a child was irreversible already, so the output is shown then too. With `--rerun-children` it stays held.
 
+At first `stat` showed the output too. A program that asks of each name in its folder whether it is a file could then never go back. So the initiator now only counts what it holds, and the worker adds that to the length.
+A `stat` still shows the output if earlier output has been overwritten or cut.
+
 ## A child's order
 
 | Option | Verdict |

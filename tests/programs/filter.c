@@ -29,12 +29,17 @@ static void *alternate(void *unused) {
     return unused;
 }
 
-/* Prints what it finds in the file `out`, by each way of looking. */
-static void *review(void *unused) {
+static void *measure(void *unused) {
     struct stat status;
     puts("first"), fflush(stdout);
-    if (stat("out", &status)) exit(1);
+    if (access("out", R_OK) || stat("out", &status)) exit(1);
     printf("length %ld\n", status.st_size), fflush(stdout);
+    return unused;
+}
+
+/* Prints what it finds in the file `out`, by each way of looking. */
+static void *review(void *unused) {
+    measure(NULL);
     FILE *file = fopen("out", "r");
     for (int turn = 0; turn < 2; turn++) {
         clearerr(file);
@@ -97,6 +102,8 @@ int main(int count, char **arguments) {
     } else if (!strcmp(way, "review")) {
         review(NULL), run_elsewhere(review), rest(), puts("end"), fflush(stdout);
         return system("wc -l < out") != 0;
+    } else if (!strcmp(way, "measure")) {
+        measure(NULL), run_elsewhere(measure), rest(), measure(NULL);
     } else if (!strcmp(way, "records")) {
         memset(line, arguments[2][0], 10000), line[10000] = '\n';
         for (int turn = 0; turn < 1000; turn++)

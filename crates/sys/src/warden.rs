@@ -115,7 +115,7 @@ pub enum FromWorker {
     AskId,
     /// Answered by [`ToWorker::OutputFile`].
     AskOutputFile,
-    /// Its next step depends on what has been printed. Answered by [`ToWorker::Go`] or [`ToWorker::Again`].
+    /// Its next step depends on what has been printed. Answered by [`ToWorker::Gathered`].
     Gather(Occasion),
     /// Its lease has run out before it could make its change. Answered by another.
     Renew,
@@ -158,8 +158,10 @@ pub enum FromWorker {
 /// Why a worker needs the job's output gathered.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Occasion {
-    /// It is about to look at the file that takes that.
+    /// It is about to use the file that takes that.
     Look,
+    /// It is about to ask for the length of that file.
+    Measure,
     /// It is about to start a child.
     Spawn,
     /// It has waited for a child, which may have printed on another machine than `main`'s.
@@ -187,8 +189,8 @@ pub enum ToWorker {
     Id(Option<i32>),
     /// The name, device and inode of the file that takes the job's output, if one does.
     OutputFile(Option<(OsString, [u64; 2])>),
-    /// A checkpoint is in the way, and may need to halt the thread that asks.
-    Again,
+    /// So many bytes of output are still held. None if a checkpoint is in the way, and may need to halt the thread that asks.
+    Gathered(Option<u64>),
     /// What it is to find.
     Show(Showing),
     /// The files that going back has made anew, each with its old inode and its new.

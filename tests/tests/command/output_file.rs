@@ -150,6 +150,20 @@ fn though_the_program_had_looked_at_it() {
 }
 
 #[test]
+fn though_the_program_has_measured_it_since_the_checkpoint() {
+    let sandbox = with_filter();
+    sandbox.shell("./filter measure > out; mv out native; touch hold").finish().success();
+    let options = format!("{RESTART} --checkpoint-every 1h --name {}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./filter measure > out"));
+    job.eventually("it to rest", || job.stderr().contains("ready").then_some(()));
+    signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
+    job.eventually("the job's verdict", || job.stderr().contains(" back to ").then_some(()));
+    fs::remove_file(sandbox.path("hold")).unwrap();
+    job.finish().success();
+    sandbox.shell("cmp native out").finish().success();
+}
+
+#[test]
 fn or_the_job_is_stopped_and_resumed() {
     let sandbox = with_filter();
     let job = start_resting(&sandbox, "--data data", "header", 9_000_016);

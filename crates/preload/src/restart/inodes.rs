@@ -31,7 +31,7 @@ pub fn shown(real @ (device, inode): Numbers) -> Numbers {
 }
 
 /// The argument that a call fills with a file's status.
-fn status_in(call: SystemCall) -> Option<usize> {
+pub fn status_in(call: SystemCall) -> Option<usize> {
     match call.number {
         SYS_stat | SYS_lstat | SYS_fstat => Some(call.arguments[1]),
         SYS_newfstatat => Some(call.arguments[2]),

@@ -46,8 +46,8 @@ pub enum Note {
     OutputFile(OsString),
     /// For the initiator: a worker waits until all that has been printed, on any machine, has come so far.
     Gather(Gathering),
-    /// It has.
-    Gathered,
+    /// It has, and so many bytes are still held.
+    Gathered(u64),
 }
 
 /// How far output must have come.
@@ -55,6 +55,8 @@ pub enum Note {
 pub enum Gathering {
     /// To the initiator, so that what is printed next comes after it.
     Hold,
+    /// The same, unless the file's length cannot be told from the number of bytes that are held.
+    Measure,
     /// Into its file.
     Show,
 }

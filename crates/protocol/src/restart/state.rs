@@ -67,6 +67,8 @@ pub struct Run {
     pub has_gathered_for_others: bool,
     /// How many this member has sent, and how many of those have been answered.
     gathered: (u64, u64),
+    /// As in the last answer.
+    held_bytes: u64,
     /// The files and lengths of the [`Record::Uncopied`] that have come, until this machine's recorder takes them.
     pub uncopied: Vec<(Birth, u64)>,
     /// A [`Record::ManyReadings`] has come since the last attempt at a checkpoint.
@@ -254,11 +256,11 @@ impl State {
     }
 
     /// Asks the initiator to gather the output. Gives what tells whether that has been done.
-    pub fn gather(&mut self, how: super::Gathering) -> impl Fn(&Self) -> bool + use<> {
+    pub fn gather(&mut self, how: super::Gathering) -> impl Fn(&Self) -> Option<u64> + use<> {
         self.post(self.run.incarnation.as_ref().expect("it works for one").members[0], Note::Gather(how));
         self.run.gathered.0 += 1;
         let number = self.run.gathered.0;
-        move |state| state.run.gathered.1 >= number
+        move |state| (state.run.gathered.1 >= number).then_some(state.run.held_bytes)
     }
 
     /// The next note to deliver, which may be for this warden.
@@ -308,7 +310,9 @@ impl State {
                 self.run.has_gathered_for_others |= from != self.me;
                 self.run.gatherings.push((from, how))
             }
-            Note::Gathered => self.run.gathered.1 += 1,
+            Note::Gathered(held) => {
+                (self.run.gathered.1, self.run.held_bytes) = (self.run.gathered.1 + 1, held)
+            }
             Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => {

@@ -20,8 +20,8 @@ pub fn identity(term: &Term) -> Result<Option<(OsString, [u64; 2])>, Over> {
     Ok(name.and_then(|name| std::fs::metadata(&name).ok().map(|it| (name, [it.dev(), it.ino()]))))
 }
 
-/// Waits until the output has come as far as a worker's next step needs. Gives false if the worker must ask again.
-pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<bool, Over> {
+/// Waits until the output has come as far as a worker's next step needs. Gives how much is held, unless the worker must ask again.
+pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<Option<u64>, Over> {
     let setting = &term.warden.setting;
     let (is_file, has_far_children) =
         term.with(|state| (state.logic.run.output_file.is_some(), state.logic.run.has_gathered_for_others))?;
@@ -29,19 +29,20 @@ pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<bool,
     let may_run_twice = setting.checkpoints.is_some_and(|it| it.reruns_children);
     let how = match occasion {
         Occasion::Look => Gathering::Show,
+        Occasion::Measure => Gathering::Measure,
         Occasion::Spawn if is_file && !may_run_twice => Gathering::Show,
-        _ if setting.ends.is_terminal => return Ok(true),
+        _ if setting.ends.is_terminal => return Ok(Some(0)),
         // A child here shares its pipe with `main`, which prints for all threads.
-        Occasion::Spawn if term.place() == 0 => return Ok(true),
-        Occasion::Wait if term.place() == 0 && !has_far_children => return Ok(true),
+        Occasion::Spawn if term.place() == 0 => return Ok(Some(0)),
+        Occasion::Wait if term.place() == 0 && !has_far_children => return Ok(Some(0)),
         Occasion::Spawn | Occasion::Wait => Gathering::Hold,
     };
-    let is_done = term.with(|state| state.logic.gather(how))?;
+    let answer = term.with(|state| state.logic.gather(how))?;
     term.wait(|state| {
         let is_running =
             state.run.workers.all.get(&worker).is_none_or(|it| matches!(it.phase, Phase::Running));
-        let is_done = is_done(&state.logic) || state.logic.run.ending.is_some();
-        (is_done || !is_running).then_some(is_done)
+        let held = answer(&state.logic).or(state.logic.run.ending.as_ref().map(|_| 0));
+        (held.is_some() || !is_running).then_some(held)
     })
 }
 

@@ -258,10 +258,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let file = super::output::identity(term)?;
                 warden::send(socket, &encode(&ToWorker::OutputFile(file))).map_err(|_| Over)?
             }
-            FromWorker::Gather(occasion) => match super::output::gather(term, id, occasion)? {
-                true => go()?,
-                false => warden::send(socket, &encode(&ToWorker::Again)).map_err(|_| Over)?,
-            },
+            FromWorker::Gather(occasion) => {
+                let held = super::output::gather(term, id, occasion)?;
+                warden::send(socket, &encode(&ToWorker::Gathered(held))).map_err(|_| Over)?
+            }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {

@@ -48,7 +48,6 @@ static READERS: AtomicU64 = AtomicU64::new(0);
 impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
-        own_output::before(self);
         let make = |call: Self| {
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
@@ -57,7 +56,8 @@ impl SystemCall {
         };
         let make = |call| if looks::concerns(call) { looks::make(call, make) } else { make(call) };
         let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
-        let result = if is_walk(self) { folders::follow(self, make) } else { make(self) };
+        let make = |call| if is_walk(call) { folders::follow(call, make) } else { make(call) };
+        let result = own_output::make(self, make);
         // SAFETY: it has succeeded.
         result.inspect(|_| unsafe { inodes::renumber(self) })
     }

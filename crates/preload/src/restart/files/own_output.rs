@@ -1,4 +1,4 @@
-//! The calls by which a program looks at the file that takes its output. What waits for a checkpoint must be there first.
+//! The calls by which a program looks at the file that takes its output. What waits for a checkpoint must be there first, or be counted.
 //! A child may look too, and what it prints on another machine than `main`'s must keep its place.
 
 use super::line::query;
@@ -6,11 +6,12 @@ use super::looks;
 use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::restart::{REVIVALS, is_active};
+use crate::restart::{REVIVALS, inodes, is_active};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{FromWorker, Occasion, ToWorker};
 use rustix::fs::{AtFlags, CWD, Stat, fstat, statat};
+use rustix::io::Errno;
 use std::ffi::{OsStr, OsString};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -39,7 +40,7 @@ static FILE: Mutex<Option<(u64, Option<Identity>)>> = Mutex::new(None);
 /// Whether this process has named the file, and so may have it open.
 static HAS_NAMED_IT: Flag = Flag::new();
 
-/// Whether a call must be made after [`before`], though it has no name.
+/// Whether a call must be made by way of [`make`], though it has no name.
 pub(super) fn concerns(call: SystemCall) -> bool {
     HAS_NAMED_IT.get()
         && (USES.contains(&call.number) || call.number == SYS_sendfile)
@@ -47,19 +48,62 @@ pub(super) fn concerns(call: SystemCall) -> bool {
         && !is_child()
 }
 
-/// To be told of a call before it is made. Its pointers must be private.
-pub(super) fn before(call: SystemCall) {
+/// Has `real` make a call. Its pointers must be private.
+pub(super) fn make(
+    call: SystemCall,
+    real: impl Fn(SystemCall) -> Result<usize, Errno>,
+) -> Result<usize, Errno> {
     let is_on_it = || pause::forbidden(|| runtime::privately(|| is_on_output(call) == Some(true)));
-    if (looks::concerns(call) || concerns(call)) && Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_on_it) {
+    if !(looks::concerns(call) || concerns(call))
+        || [SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat].contains(&call.number)
+        || !Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_on_it)
+    {
+        return real(call);
+    }
+    let Some(status) = inodes::status_in(call) else {
         HAS_NAMED_IT.set(true);
         gather_output(Occasion::Look);
+        return real(call);
+    };
+    // Showing the output would keep the job from going back. No checkpoint may show it between the count and the call.
+    let measure = || pause::forbidden(|| try_to_gather(Occasion::Measure).map(|held| (held, real(call))));
+    loop {
+        if let Some((held, result)) = Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, measure) {
+            // SAFETY: it has succeeded.
+            return result.inspect(|_| unsafe { lengthen(call, status, held) });
+        }
     }
+}
+
+/// # Safety
+/// The call must have filled its structure at that address.
+unsafe fn lengthen(call: SystemCall, address: usize, held: u64) {
+    let more = |mode: mode_t| if mode & S_IFMT == S_IFREG { held } else { 0 };
+    // SAFETY: the caller's promise.
+    unsafe {
+        if call.number == SYS_statx {
+            let mut it = (address as *const statx).read_unaligned();
+            it.stx_size += more(it.stx_mode.into());
+            (address as *mut statx).write_unaligned(it);
+        } else {
+            let mut it = (address as *const stat).read_unaligned();
+            it.st_size += more(it.st_mode) as i64;
+            (address as *mut stat).write_unaligned(it);
+        }
+    }
+}
+
+/// Gives how many bytes are still held, unless a checkpoint is in the way.
+fn try_to_gather(occasion: Occasion) -> Option<u64> {
+    runtime::privately(|| match query(&FromWorker::Gather(occasion)) {
+        ToWorker::Gathered(held) => held,
+        _ => unreachable!("there is no other answer"),
+    })
 }
 
 /// Returns once all that has been printed has come as far as the occasion needs.
 pub fn gather_output(occasion: Occasion) {
-    let is_done = || matches!(query(&FromWorker::Gather(occasion)), ToWorker::Go);
-    let is_done = || pause::forbidden(|| runtime::privately(is_done));
+    let is_done = || pause::forbidden(|| try_to_gather(occasion).is_some());
     while is_active() && !Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_done) {}
 }
 

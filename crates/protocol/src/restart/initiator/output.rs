@@ -12,6 +12,11 @@ use std::time::Duration;
 /// This follows "the program".
 const HAS_LOOKED: &str = "looked at the file that takes its output";
 
+/// The last change is for the commit of the program's end.
+fn is_due(change: &Rewrite) -> bool {
+    change.final_length.is_none() && change.is_needed()
+}
+
 impl<D: Driver> Initiator<'_, D> {
     /// Begins a new record of the file that takes the output, unless the old one still holds. Tells the members its name.
     pub(super) fn follow_output(&mut self) -> Result<(), Over> {
@@ -72,16 +77,16 @@ impl<D: Driver> Initiator<'_, D> {
         // Each flush leaves one, and of those that change nothing only the last is of use.
         term.change(|state| state.run.rewrites.retain(|it| it.is_needed() || it.final_length.is_some()))?;
         let _ = self.ask(Order::Flush).await?;
-        if asked.iter().any(|it| it.1 == Gathering::Show) {
+        let has_changed = term.change(|state| state.run.rewrites.iter().any(is_due))?;
+        if asked.iter().any(|it| it.1 == Gathering::Show || it.1 == Gathering::Measure && has_changed) {
             self.show_early().await?;
         }
-        asked.into_iter().try_for_each(|(peer, _)| term.send(peer, Note::Gathered))
+        let held = term.change(|state| state.run.output.len() as u64)?;
+        asked.into_iter().try_for_each(|(peer, _)| term.send(peer, Note::Gathered(held)))
     }
 
     async fn show_early(&mut self) -> Result<(), Over> {
         let (term, manifest) = (self.term, &mut self.manifest);
-        // The last change is for the commit of the program's end.
-        let is_due = |it: &Rewrite| it.final_length.is_none() && it.is_needed();
         let (output, rewrites, is_barred) = term.change(|state| {
             let (run, is_barred) =
                 (&mut state.run, state.heritage.iter().any(|it| it.undo.irreversible().is_some()));
