@@ -105,6 +105,8 @@ pub enum FromWorker {
     Found(Inquiry, Option<Measure>),
     /// It contends for a file's lock, or for a name. Answered by [`ToWorker::Show`], with the present.
     Contending(Contest),
+    /// Not answered: at this time it asks for a lock on the file that has this inode.
+    Locking(u64, SystemTime),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
     /// The program has asked for its process id, and must keep this. Answered by [`ToWorker::Go`].
@@ -339,8 +341,6 @@ pub struct Inquiry {
     pub time: SystemTime,
     /// How often its thread has slept or waited so far. None if the worker is waiting for another program even now.
     pub waits: Option<u64>,
-    /// How often its process has asked for a lock on a file so far.
-    pub locks: u64,
 }
 
 /// The kinds of [`Inquiry`].

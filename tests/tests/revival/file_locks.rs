@@ -69,6 +69,49 @@ fn another_programs_lock_is_waited_for_and_the_job_stops_if_that_has_changed_the
     }
 }
 
+fn saved_within_a_section(how: &str) -> Play {
+    let play = Play::on(stage_of("tests/programs/guarded_looks.c"), OFTEN, how);
+    await_checkpoint(&play.sandbox);
+    play
+}
+
+#[test]
+fn a_job_does_not_go_back_into_a_section_whose_work_another_has_done() {
+    for how in ["list", "thread", "list,thread", "inner", "list,again"] {
+        let options = format!("{NEVER} --data saved");
+        let sandbox = Play::on(stage_of("tests/programs/guarded_looks.c"), &options, how).adjourn();
+        sandbox.shell("touch shot.done").finish().success();
+        let play = Play::resume(sandbox, &options, how);
+        await_words(&play.job, " back to ");
+        assert!(play.job.stderr().contains("shot.done has changed"), "{how}: {}", play.job.stderr());
+    }
+}
+
+#[test]
+fn nor_does_it_after_it_has_gone_back_there_before() {
+    let options = format!("{OFTEN} --data saved");
+    let play =
+        Play::on(stage_of("tests/programs/guarded_looks.c"), &options, "plain").go_back_to_a_checkpoint();
+    await_checkpoint(&play.sandbox);
+    let sandbox = play.adjourn();
+    sandbox.shell("touch shot.done").finish().success();
+    let play = Play::resume(sandbox, &options, "plain");
+    await_words(&play.job, " back to ");
+    assert!(play.job.stderr().contains("shot.done has changed"), "{}", play.job.stderr());
+}
+
+#[test]
+fn but_it_does_if_nothing_has_changed_that_it_found_in_that_section() {
+    saved_within_a_section("list,thread,inner")
+        .go_back_to_a_checkpoint()
+        .go_back_to_a_checkpoint()
+        .assert_right();
+    let play = saved_within_a_section("list,before");
+    play.open("shot.done");
+    play.go_back();
+    play.assert_right();
+}
+
 #[test]
 fn a_job_that_flock_has_started_goes_back() {
     let sandbox = stage();

@@ -16,7 +16,7 @@ use std::ffi::OsString;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 /// Where a file is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -288,7 +288,9 @@ pub enum Record {
     Unlocked(Lock),
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
-    /// That worker had found this under such a lock, and it was still so as the interval began.
+    /// It had asked for a lock that guards other files at this time, which was so long before.
+    Guarding(Seen, Duration),
+    /// Some worker had found this since then, and it was still so as the interval began.
     Guarded(Place, Question, Box<Answer>),
     /// A threads program has asked for its process id, which is this. It outlasts every checkpoint.
     KnowsId(i32),
@@ -366,7 +368,7 @@ impl Record {
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
-            Self::Guarded(..) => None,
+            Self::Guarding(..) | Self::Guarded(..) => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {

@@ -2,7 +2,7 @@
 
 use super::budget::{self, Budget};
 use super::files::guards::{Guards, Wanted};
-use super::files::{self, Aside, Duty, Recorder, Survey, Undoing, Users, locks};
+use super::files::{self, Aside, Duty, Recorder, Survey, Undoing, Users, locks, sections};
 use super::inquiries;
 use super::logging::record;
 use super::nodes::Running;
@@ -28,7 +28,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// How long workers get to stand still, before a census is reported without them.
 const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
@@ -51,13 +51,15 @@ struct Machine {
     survey: Option<Survey>,
     duty: Duty,
     guards: Guards,
+    /// When its workers were last asked to stand still.
+    paused_at: Option<SystemTime>,
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
 pub fn serve(term: Term) -> Option<Picture> {
-    let (nodes, image, survey, duty, guards) = Default::default();
+    let (nodes, image, survey, duty, guards, paused_at) = Default::default();
     let mut machine =
-        Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty, guards };
+        Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty, guards, paused_at };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -149,10 +151,17 @@ impl Machine {
         self.await_workers(|phase| !matches!(phase, Phase::Asked))
     }
 
-    /// Logs the locks that workers have on files. Only now has every machine flushed what it has written to those.
+    /// Logs the locks that workers have on files, and what those guard. Only now has every machine flushed what it has written to those.
     fn log_held_locks(&self) -> Result<(), Over> {
         let workers = self.prepared()?.into_iter().map(|(worker, pid, _)| (worker, pid));
-        record(&self.term, |recorder| recorder.note_held_locks(workers)).map(drop)
+        let (recorder, disks) =
+            (self.term.with(|state| state.run.workers.recorder.clone())?, self.term.me().disks);
+        let interval = recorder.lock().expect("a panic aborts").interval;
+        let since = self.term.with(|state| {
+            sections::earliest(&state.logic.heritage.as_ref()?.undo, interval, disks, self.paused_at?)
+        })?;
+        record(&self.term, |it| [it.note_held_locks(workers), it.sections.records(since, disks)].concat())
+            .map(drop)
     }
 
     /// Waits until every process here is that of a worker which can be saved.
@@ -388,7 +397,7 @@ impl Host for Machine {
                 if heritage.manifest.roster.is_none() {
                     files::given::check(&heritage.undo, me)?;
                 }
-                files::sections::check(&heritage.undo, heritage.manifest.id, me)?;
+                sections::check(heritage, me, &self.term.warden.setting.ends.outputs())?;
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
             self.check_others(&duty, heritage)?;
@@ -477,6 +486,7 @@ impl Host for Machine {
             setting.data.as_ref().map(|it| it.path.canonicalize().unwrap_or_else(|_| it.path.clone()));
         let heritage = term.with(|state| state.logic.heritage.clone())?;
         heritage.iter().for_each(renew_caches);
+        heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
         let log = heritage.map(|it| it.undo);
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
@@ -523,6 +533,7 @@ impl Host for Machine {
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
+        self.paused_at = Some(SystemTime::now());
         if self.term.with(|state| state.run.workers.is_ending)? {
             return Err(Failure::Obstacle(restart::HAS_ENDED.into()));
         }

@@ -239,6 +239,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 recorder.lock().expect("a panic aborts").note_look(id, &inquiry, looks::answer_of(found));
                 settle_looks()?
             }
+            FromWorker::Locking(inode, time) => {
+                recorder.lock().expect("a panic aborts").sections.note_request(id, inode, time);
+                settle_looks()?
+            }
             FromWorker::Contending(stake) => {
                 let showing = inquiries::note_stake(term, stake)?;
                 warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?

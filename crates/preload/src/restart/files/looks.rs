@@ -7,11 +7,11 @@ use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::patience::WAITS;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::restart::is_active;
+use crate::restart::{is_active, locks};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, FromWorker, Inquiry, Manner, Measure, PAUSE_SIGNAL, Showing, ToWorker};
-use rustix::fs::{AtFlags, CWD, statat, tell};
+use rustix::fs::{AtFlags, CWD, fstat, statat, tell};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use std::ffi::{CStr, OsStr};
@@ -56,7 +56,11 @@ pub(super) fn place_of_path(call: SystemCall) -> Option<usize> {
 
 /// Whether a call must be made by way of [`make`]. It follows no pointer.
 pub(super) fn concerns(call: SystemCall) -> bool {
-    is_active() && manner_of(call).is_some() && (!runtime::inside() || is_deputy()) && !is_child()
+    manner_of(call).is_some() && is_programs()
+}
+
+fn is_programs() -> bool {
+    is_active() && (!runtime::inside() || is_deputy()) && !is_child()
 }
 
 /// The absolute form of a name that is relative to the call's first argument, if that comes before its `index`.
@@ -84,11 +88,26 @@ fn inquiry_of(call: SystemCall) -> Option<Inquiry> {
     inquiry_about(absolute(call, index, name)?, manner)
 }
 
+fn now() -> Option<SystemTime> {
+    Some(SystemTime::UNIX_EPOCH + Duration::try_from(clock_gettime(ClockId::Realtime)).ok()?)
+}
+
+/// To be told of each of the process's calls. What any worker finds after a request for a lock may be guarded by that.
+pub(super) fn note_request(call: SystemCall) {
+    let tell = || {
+        let inode = fstat(borrow(call.arguments[0] as RawFd)).ok()?.st_ino;
+        notify(&FromWorker::Locking(inode, now()?));
+        Some(HAS_UNLOGGED.replace(true))
+    };
+    if locks::may_take(call) && call.arguments[0] as RawFd >= 0 && is_programs() {
+        Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, || pause::forbidden(|| runtime::privately(tell)));
+    }
+}
+
 fn inquiry_about(path: PathBuf, manner: Manner) -> Option<Inquiry> {
-    let time = SystemTime::UNIX_EPOCH + Duration::try_from(clock_gettime(ClockId::Realtime)).ok()?;
+    let time = now()?;
     let waits = (!IS_KEPT_WAITING.get()).then(|| WAITS.get());
     (path.is_absolute() && !warden::is_systems(&path)).then(|| Inquiry {
-        locks: crate::restart::locks::requests(),
         path: path.into(),
         manner,
         time,

@@ -75,6 +75,7 @@ pub fn concerns(call: SystemCall) -> bool {
 
 /// To be told of each system call.
 pub fn before_call(call: SystemCall) {
+    looks::note_request(call);
     if is_active() && !runtime::inside() && !is_child() {
         looks::before_call(call);
         stakes::before_call(call);

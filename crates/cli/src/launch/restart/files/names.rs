@@ -2,6 +2,7 @@
 
 use super::links::MAX_LINKS;
 use super::sight;
+use lockclock_protocol::restart::Place;
 use lockclock_sys::warden::{LOCAL_KINDS, Name, is_systems};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -19,9 +20,10 @@ const SHARED_KINDS: [i64; 9] = [
     0xfe53_4d42,
 ];
 
-/// Whether a name, which need not exist, is on one of those.
-pub fn is_shared(path: &Path) -> bool {
-    kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind))
+/// Where a name is, which need not exist, for a machine with these disks.
+pub fn place_of(path: &Path, disks: u64) -> Place {
+    let is_shared = kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind));
+    Place { disks: (!is_shared).then_some(disks), path: path.into() }
 }
 
 /// Whether it is on a kind that only this kernel uses.

@@ -1,14 +1,20 @@
-//! What a worker has found under a lock that it still has at a checkpoint. It goes on relying on that, and never looks again. But the
-//! lock is free from a failure until the job has gone back, so a rival may have done the very work that the worker had found undone.
+//! What the job has found under a lock that it still has at a checkpoint. It goes on relying on that, and never looks again. But the
+//! lock is free from a failure until the job has gone back, so a rival may have done the very work that it had found undone.
 //!
 //! Only a lock on what rivals do not change counts: an empty file, a directory, or a file that is open only for reading. Any other
 //! guards its own file, which is compared as an input.
+//!
+//! Any worker may look for the one that has the lock, and no machine knows of another's locks. So each keeps all its looks. In one step
+//! of a checkpoint the log is told when the sections began, and in the next each machine logs its later looks and forgets the others.
 
-use super::looks::{answer_of, is_alike, question_of, without_links};
+use super::looks::{answer_of, is_alike, list, question_of, without_links};
+use super::names::place_of;
 use super::own::Own;
-use super::{caches, sight};
+use super::{caches, locks, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Answer, CheckpointId, Lock, Peer, Place, Question, Record, UndoLog};
+use lockclock_protocol::restart::{
+    Answer, CheckpointId, Heritage, Lock, Peer, Question, Record, Seen, UndoLog,
+};
 use lockclock_sys::warden::{Inquiry, Measure};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -16,86 +22,165 @@ use std::io::ErrorKind;
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
-/// The most names that are kept of one worker's section. Later ones are left out.
-const MAX_NAMES: usize = 10_000;
+/// The most looks that one machine keeps until a checkpoint, and beyond it. Later ones are left out.
+const MAX_LOOKS: usize = 400_000;
+const MAX_GUARDED: usize = 10_000;
+/// How the names begin that going back, and a file server's client, make for themselves.
+const HELPERS: [&str; 3] = [".lockclock-", ".nfs", ".fuse_hidden"];
 
-/// One machine's, for each worker since it last asked for a lock. They outlast checkpoints.
+/// One machine's part in them. It outlasts checkpoints.
 #[derive(Default)]
-pub struct Sections(BTreeMap<WorkerId, Section>);
-
-#[derive(Default)]
-struct Section {
-    /// As in [`Inquiry::locks`].
-    locks: u64,
-    /// Nothing for what it polls, since it waits for that to change.
-    answers: BTreeMap<(PathBuf, Question), Option<Answer>>,
+pub struct Sections {
+    /// When each worker last asked for a lock on each inode.
+    requests: BTreeMap<(WorkerId, u64), SystemTime>,
+    looks: BTreeMap<(PathBuf, Question, WorkerId), LastLook>,
 }
 
-/// Whether a name gives the same answer now. One that cannot be looked at proves nothing.
-fn still_holds(path: &Path, question: Question, then: &Answer) -> Option<bool> {
+struct LastLook {
+    time: SystemTime,
+    answer: Answer,
+    /// The time of the last look that a poll has repeated.
+    polled_at: Option<SystemTime>,
+}
+
+/// What cannot be looked at has none, and proves nothing.
+fn present_answer(path: &Path, question: Question) -> Option<Answer> {
     caches::renew([path]);
-    let found = match if question == Question::Name { fs::symlink_metadata(path) } else { fs::metadata(path) }
-    {
+    let found = match question {
+        Question::Entries => return Some(Answer::Entries(list(path).ok()?.into())),
+        Question::Name => fs::symlink_metadata(path),
+        Question::Target => fs::metadata(path),
+    };
+    Some(answer_of(match found {
         Ok(it) => {
             Some(Measure { mode: it.mode(), length: it.len(), modified: (it.mtime(), it.mtime_nsec()) })
         }
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         Err(_) => return None,
-    };
-    Some(is_alike(then, &answer_of(found)))
+    }))
+}
+
+/// The names by which the present differs from an old answer.
+fn changes(path: &Path, question: Question, then: &Answer) -> Vec<PathBuf> {
+    match (then, present_answer(path, question)) {
+        (Answer::Entries(then), Some(Answer::Entries(now))) => {
+            let names =
+                then.keys().chain(now.keys()).filter(|&it| then.contains_key(it) != now.contains_key(it));
+            let is_helpers = |name: &[u8]| HELPERS.iter().any(|it| name.starts_with(it.as_bytes()));
+            names.filter(|it| !is_helpers(it.as_encoded_bytes())).map(|it| path.join(it)).collect()
+        }
+        (_, now) => now.filter(|now| !is_alike(then, now)).map(|_| path.into()).into_iter().collect(),
+    }
 }
 
 /// Whether a process has this lock for the sake of other files.
-pub fn guards_others(pid: u32, file: RawFd, lock: &Lock) -> bool {
+fn guards_others(pid: u32, file: RawFd, lock: &Lock) -> bool {
     let is_read_only = || sight::flags_of(pid, file).is_some_and(|it| it & libc::O_ACCMODE == libc::O_RDONLY);
     lock.is_exclusive
         && (is_read_only() || fs::metadata(format!("/proc/{pid}/fd/{file}")).is_ok_and(|it| it.len() == 0))
 }
 
 impl Sections {
+    pub fn note_request(&mut self, worker: WorkerId, inode: u64, time: SystemTime) {
+        self.requests.insert((worker, inode), time);
+    }
+
     pub fn note(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: &Answer, is_polled: bool) {
-        let question = question_of(inquiry);
-        if inquiry.locks == 0 || question == Question::Entries {
-            return;
-        }
-        let section = self.0.entry(worker).or_default();
-        if std::mem::replace(&mut section.locks, inquiry.locks) != inquiry.locks {
-            section.answers.clear();
-        }
-        let key = (PathBuf::from(&inquiry.path), question);
-        if section.answers.get(&key).map_or(section.answers.len() < MAX_NAMES, Option::is_some) {
-            section.answers.insert(key, (!is_polled).then(|| answer.clone()));
+        let key = (PathBuf::from(&inquiry.path), question_of(inquiry), worker);
+        let last = self.looks.get(&key);
+        if last.is_some() || self.looks.len() < MAX_LOOKS {
+            let polled_at = last.and_then(|it| if is_polled { Some(it.time) } else { it.polled_at });
+            self.looks.insert(key, LastLook { time: inquiry.time, answer: answer.clone(), polled_at });
         }
     }
 
-    /// The records of a worker's, at a checkpoint. What has changed while it had the lock is not guarded by that.
-    pub fn records(&self, worker: WorkerId, place_of: impl Fn(&Path) -> Place) -> Vec<Record> {
-        let answers = self.0.get(&worker).into_iter().flat_map(|it| &it.answers);
-        let record = |((path, question), answer): (&(PathBuf, Question), &Option<Answer>)| {
-            let answer = answer.clone().filter(|it| still_holds(path, *question, it) == Some(true))?;
-            Some(Record::Guarded(place_of(path), *question, answer.into()))
-        };
-        answers.filter_map(record).collect()
+    /// Takes over the looks from before the job went back. They count for as long as it has a lock from then.
+    pub fn inherit(&mut self, Heritage { undo, manifest }: &Heritage, me: Peer, members: &[Peer]) {
+        for record in undo.records_after(manifest.id) {
+            if let Record::Guarded(place, question, answer) = record
+                && members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks)) == Some(&me)
+            {
+                let look =
+                    LastLook { time: SystemTime::UNIX_EPOCH, answer: *answer.clone(), polled_at: None };
+                self.looks.insert((place.path().into(), *question, WorkerId(0)), look);
+            }
+        }
+    }
+
+    /// The record of when a worker's first open section began, at a checkpoint.
+    pub fn beginning(&mut self, worker: WorkerId, (disks, pid): (u64, u32)) -> Option<Record> {
+        let held = locks::held_by((disks, pid));
+        let own = (worker, 0)..=(worker, u64::MAX);
+        self.requests.extract_if(own, |key, _| held.iter().all(|it| it.1.inode != key.1)).for_each(drop);
+        let guards = held.iter().filter(|(file, lock)| guards_others(pid, *file, lock));
+        let time = *guards
+            .map(|it| self.requests.get(&(worker, it.1.inode)).unwrap_or(&SystemTime::UNIX_EPOCH))
+            .min()?;
+        Some(Record::Guarding(Seen { disks, time }, time.elapsed().unwrap_or_default()))
+    }
+
+    /// The records of the looks `since` the [`earliest`] section began. A lock does not guard what has changed while the job had it, nor
+    /// what the job polls meanwhile, since it waits for that to change.
+    pub fn records(&mut self, since: Option<SystemTime>, disks: u64) -> Vec<Record> {
+        let looks = std::mem::take(&mut self.looks).into_iter();
+        let mut looks = Vec::from_iter(looks.filter(|it| since.is_some_and(|since| it.1.time >= since)));
+        looks.sort_by_key(|it| it.1.time);
+        self.looks = looks.into_iter().take(MAX_GUARDED).collect();
+        let polled = self.looks.iter().filter(|it| it.1.polled_at >= since);
+        let mut settled = BTreeSet::from_iter(polled.map(|((path, question, _), _)| (path, *question)));
+        let mut records = Vec::new();
+        for (&(ref path, question, _), look) in &self.looks {
+            if !settled.contains(&(path, question))
+                && let Some(now) = present_answer(path, question)
+                && (question == Question::Entries || is_alike(&look.answer, &now))
+            {
+                settled.insert((path, question));
+                records.push(Record::Guarded(place_of(path, disks), question, now.into()));
+            }
+        }
+        records
     }
 }
 
-/// Fails if another program has changed one that this member can see.
-pub fn check(log: &UndoLog, checkpoint: CheckpointId, me: Peer) -> Result<(), String> {
-    let polled = log
+/// When the first of the sections began that are open at a checkpoint, by the clock of the machine with these disks. Another machine has
+/// measured a section's age after this one was `paused`, so the answer can only be too early.
+pub fn earliest(
+    log: &UndoLog,
+    checkpoint: CheckpointId,
+    disks: u64,
+    paused: SystemTime,
+) -> Option<SystemTime> {
+    let beginning = |record: &Record| match *record {
+        Record::Guarding(seen, _) if seen.disks == disks || seen.time == SystemTime::UNIX_EPOCH => {
+            Some(seen.time)
+        }
+        Record::Guarding(_, age) => Some(paused - age),
+        _ => None,
+    };
+    log.records_after(checkpoint).filter_map(beginning).min()
+}
+
+/// Fails if another program has changed an answer that this member can see. The job's `outputs` change by themselves.
+pub fn check(Heritage { undo, manifest }: &Heritage, me: Peer, outputs: &[PathBuf]) -> Result<(), String> {
+    let polled = undo
         .records()
         .filter_map(|it| if let Record::Polled(place, _) = it { Some(place.path()) } else { None });
-    let (own, polled) = (Own::of(log), BTreeSet::from_iter(polled));
-    for record in log.records_after(checkpoint) {
-        if let Record::Guarded(place, question, then) = record
-            && place.disks.is_none_or(|disks| disks == me.disks)
-            && !polled.contains(place.path())
-            && still_holds(place.path(), *question, then) == Some(false)
-            && !own.has_name(&without_links(place.path(), *question))
+    let (own, polled) = (Own::of(undo), BTreeSet::from_iter(polled));
+    for record in undo.records_after(manifest.id) {
+        let Record::Guarded(place, question, then) = record else { continue };
+        let is_others = |path: &PathBuf| {
+            let name =
+                without_links(path, if *question == Question::Target { *question } else { Question::Name });
+            !polled.contains(&**path) && !outputs.contains(&name) && !own.has_name(&name)
+        };
+        if place.disks.is_none_or(|disks| disks == me.disks)
+            && let Some(path) = changes(place.path(), *question, then).into_iter().find(is_others)
         {
             return Err(format!(
-                "{} has changed since the program looked at it under a lock, which another may have had meanwhile; the files are left as they are",
-                place.path().display()
+                "{} has changed since the program looked there under a lock, which another may have had meanwhile; the files are left as they are",
+                path.display()
             ));
         }
     }

@@ -11,7 +11,7 @@ use contents::PIECE_BYTES;
 
 use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
-use super::names::{is_posix, is_shared, resolve};
+use super::names::{is_posix, place_of, resolve};
 use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{caches, sight};
@@ -79,7 +79,7 @@ pub struct Recorder {
     /// The name that the last change was to make, if something that the log does not know had that.
     taken: Option<PathBuf>,
     looks: looks::Looks,
-    sections: super::sections::Sections,
+    pub sections: super::sections::Sections,
     /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
     unstashed_bytes: u64,
@@ -506,6 +506,6 @@ impl Recorder {
     }
 
     fn place_of(&self, path: &Path) -> Place {
-        Place { disks: (!is_shared(path)).then_some(self.disks), path: path.into() }
+        place_of(path, self.disks)
     }
 }

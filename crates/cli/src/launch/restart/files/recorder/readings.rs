@@ -3,7 +3,7 @@
 use super::Recorder;
 use crate::launch::restart::files::links::links_of;
 use crate::launch::restart::files::names::unresolved;
-use crate::launch::restart::files::{locks, sections, sight, versions};
+use crate::launch::restart::files::{locks, sight, versions};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Place, Reading, Record, Seen};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
@@ -25,7 +25,7 @@ const PROMPT_BYTES: u64 = 128 << 20;
 const MAX_HASHED_BYTES: u64 = 4 << 30;
 
 impl Recorder {
-    /// The records of the inputs that these workers have open, as an interval begins. The job has `written` those files lately.
+    /// The records of the inputs that these workers have open and of their sections, as an interval begins. The job has `written` those files lately.
     pub fn note_open_files(
         &mut self,
         workers: impl Iterator<Item = (WorkerId, u32)>,
@@ -35,6 +35,7 @@ impl Recorder {
         self.promptly_hashed = PROMPT_BYTES;
         for (worker, pid) in workers {
             self.note_workplace(pid);
+            self.records.extend(self.sections.beginning(worker, (self.disks, pid)));
             let viewed = crate::launch::restart::process::viewed_files(pid);
             open_inputs(pid, written)
                 .chain(viewed)
@@ -44,16 +45,11 @@ impl Recorder {
         self.settle()
     }
 
-    /// The records of the locks that these workers have as an interval begins, and of what those guard. All machines must have
-    /// flushed their writes.
+    /// The records of the locks that these workers have as an interval begins. All machines must have flushed their writes.
     pub fn note_held_locks(&self, workers: impl Iterator<Item = (WorkerId, u32)>) -> Vec<Record> {
         let mut records = Vec::new();
         for (reader, pid) in workers {
-            let held = locks::held_by((self.disks, pid));
-            if held.iter().any(|(file, lock)| sections::guards_others(pid, *file, lock)) {
-                records.extend(self.sections.records(reader, |path| self.place_of(path)));
-            }
-            for (file, lock) in held {
+            for (file, lock) in locks::held_by((self.disks, pid)) {
                 let target = Path::new(&lock.path);
                 // Others may add to a log as soon as it is unlocked.
                 if sight::flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND == 0)
