@@ -66,3 +66,82 @@ fn a_backup_is_not_resumed_with_a_file_that_has_since_been_changed_in_place() {
     job.shell("cp files/table cluster");
     job.assert_resumes("");
 }
+
+/// A job of the script, after `setup`, that has been stopped.
+fn stopped_script(script: &str, setup: &str, variables: &str) -> Sandbox {
+    let sandbox = Sandbox::new();
+    let files = format!("cat > shot.py <<'END'\n{script}\nEND\necho VELOCITY = 1500 > model.py; {setup}");
+    sandbox.shell(&files).finish().success();
+    let job = start(&sandbox, variables, "");
+    job.eventually("the program to rest", || job.stderr().contains("resting").then_some(()));
+    stop(job, 1);
+    sandbox.shell("touch go").finish().success();
+    sandbox
+}
+
+#[test]
+fn a_turned_link_is_named_but_no_variable_that_is_only_a_word_of_the_interpreter() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let sandbox = stopped_script(SCRIPT, "echo 40 > old; echo 50 > new; ln -s old depth", "SHOT=1 LESS=-R");
+    sandbox.shell("ln -sf new depth").finish().success();
+    let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
+    assert!(said.contains("depth has changed since the program read it"), "{said}");
+    sandbox.shell("ln -sf old depth").finish().success();
+    assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+}
+
+#[test]
+fn the_jobs_own_child_may_have_changed_an_input() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    for edit in ["sed -i s/4/5/ depth", "echo 50 > depth"] {
+        let script = SCRIPT.replace("os.write(2", &format!("os.system('{edit}')\nos.write(2"));
+        let sandbox = stopped_script(&script, "echo 40 > depth", "SHOT=1");
+        sandbox.shell("echo 60 > depth").finish().success();
+        let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
+        assert!(said.contains("depth has changed since the program read it"), "{said}");
+        sandbox.shell("echo 50 > depth").finish().success();
+        assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+    }
+}
+
+#[test]
+fn a_backup_may_keep_only_the_seconds_of_a_large_files_time() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let sandbox =
+        stopped_script(&SCRIPT.replace(r#""begun""#, r#""begun" * 100000"#), "echo 40 > depth", "SHOT=1");
+    sandbox.shell("tar -H gnu -cf all.tar data result; touch -d tomorrow result").finish().success();
+    let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
+    assert!(said.contains("result has been modified since the checkpoint"), "{said}");
+    sandbox.shell("rm -r data result; tar -xf all.tar").finish().success();
+    assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+}
+
+#[test]
+fn a_job_keeps_its_stack_limit_whatever_the_shell_has_that_resumes_it() {
+    let job = Stoppable::new("20");
+    let start = |limit: &str, options: &str| {
+        job.sandbox
+            .shell(&format!("cd cluster; ulimit -S -s {limit}; exec {} >> output", job.command(options)))
+    };
+    let first = start("unlimited", NO_CHECKPOINTS);
+    job.await_rest(&first);
+    stop(first, 1);
+    job.shell("touch go");
+    start("8192", "--resume").finish().success();
+    job.shell("diff -r native cluster");
+}
+
+#[test]
+fn no_output_comes_twice_though_the_first_machines_folder_is_lost() {
+    let job = Stoppable::stopped("20");
+    job.shell("rm -r data/machine-0; touch go");
+    // A file's length would tell how much has been shown.
+    job.shell(&format!("cd cluster; {} | cat >> output", job.command("--resume")));
+    job.shell("diff -r native cluster");
+}

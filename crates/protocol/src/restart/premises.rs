@@ -13,6 +13,8 @@ use std::ffi::OsString;
 pub struct Premises {
     /// The scripts and the files named by arguments that it has read, and never written.
     pub sources: BTreeMap<Place, Version>,
+    /// Where each name among its arguments has led on its first machine.
+    pub targets: BTreeMap<OsString, OsString>,
     /// A hash of the value of each variable that its first machine's command had.
     pub variables: BTreeMap<OsString, [u8; 32]>,
 }
@@ -21,6 +23,7 @@ impl Premises {
     /// Adds another member's part. Of two versions of a file, the later counts.
     pub fn add(&mut self, other: Self) {
         other.sources.into_iter().for_each(|(place, version)| self.add_source(place, version));
+        self.targets.extend(other.targets);
         self.variables.extend(other.variables);
     }
 

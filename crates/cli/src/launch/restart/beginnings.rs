@@ -51,10 +51,12 @@ impl Starts {
     }
 }
 
-/// To be called before a worker that is no checkpoint's begins to run. A head gives all machines the same surroundings.
+/// To be called before a worker that is no checkpoint's begins to run. A head gives all machines the same surroundings, but the one that
+/// resumes its job may have others.
 pub fn note_start(term: &Term, worker: WorkerId) -> Result<(), Over> {
     let (setting, command) = (&term.warden.setting, term.me().boot);
-    if term.warden.streams == Streams::Heads || setting.job.mode == Mode::Threads && worker != WorkerId(0) {
+    let has_one_command = term.warden.streams == Streams::Heads && term.warden.folder.is_none();
+    if has_one_command || setting.job.mode == Mode::Threads && worker != WorkerId(0) {
         return Ok(());
     }
     let mut outcome = Ok(());

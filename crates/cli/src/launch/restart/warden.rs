@@ -24,7 +24,7 @@ use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
-use lockclock_protocol::restart::{Beat, Driver, Note, Peer, Termination, beat_gap};
+use lockclock_protocol::restart::{Beat, Driver, Entry, Note, Peer, Termination, beat_gap};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
@@ -59,7 +59,8 @@ pub fn run(
     report: Reporter,
 ) -> anyhow::Result<(Outcome, Option<Leftovers>)> {
     let warden = start(setting, streams, report)?;
-    let (mut served, mut picture) = (None, None);
+    let (mut served, mut picture, mut shown_at_first) = (None, None, None);
+    let shown = || warden.with(|state| state.logic.agreement.shown());
     nodes::listen_for_status(&warden)?;
     warden.read_folder();
     let mut ending = loop {
@@ -78,6 +79,7 @@ pub fn run(
         }
         served = Some(term.incarnation.number);
         if term.incarnation.place_of(warden.me).is_some() {
+            shown_at_first.get_or_insert_with(shown);
             picture = host::serve(term.clone()).or(picture);
             let room = budget::room();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
@@ -94,6 +96,13 @@ pub fn run(
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
     if !has_left {
         warden.remove_stashes();
+        // The initiator has the count on its disk, but the job may be resumed without that.
+        if shown_at_first.is_some_and(|it| it < shown())
+            && let Some(term) = warden.term()
+            && term.incarnation.place_of(warden.me).is_some_and(|place| place > 0)
+        {
+            term.keep(Entry::Shown(shown())).unwrap_or_else(say);
+        }
     }
     if has_left && ending.status != 0 && dismissals::is_dismissed(&warden) {
         ending = Ending {

@@ -2,7 +2,7 @@
 //! again, whatever has become of their names. So they are compared through their descriptors. A checkpoint compares them itself.
 
 use super::own::Own;
-use super::versions::{begins_with, is_untouched, version_of};
+use super::versions::{begins_with, has_time_of, is_untouched, version_of};
 use lockclock_protocol::restart::{Peer, Record, UndoLog, Version};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -32,8 +32,7 @@ fn has_changed(own: &Own, path: &Path, then: &Version) -> io::Result<bool> {
         return Ok(false);
     }
     // It is the very file, whatever has been done to its name.
-    Ok(status.len() != then.length
-        || !begins_with(path, then)?.unwrap_or(status.modified()? == then.modified))
+    Ok(status.len() != then.length || !begins_with(path, then)?.unwrap_or(has_time_of(&status, then)?))
 }
 
 /// Fails if one that this machine has too is not as it was at the start, unless the job has changed it.

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{fs, io, iter, path};
 
 /// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
 const OF_THE_SESSION: &str = "_ PATH LD_* HOME USER LOGNAME MAIL SHELL SHLVL PWD OLDPWD HOST HOSTNAME TMP TEMP TMPDIR \
@@ -39,8 +39,10 @@ pub fn gather(
         premises.sources = earlier.sources.clone();
         premises.sources.retain(|place, _| answers_for(place));
         add_sources(&mut premises, readings(undo.outstanding()), setting);
+        renew_childrens(&mut premises, &Own::of(undo));
     }
     if term.place() == 0 {
+        premises.targets = targets(setting);
         premises.variables = variables(setting);
     }
     premises
@@ -70,9 +72,22 @@ fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
     all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
 }
 
+fn targets(setting: &Setting) -> BTreeMap<OsString, OsString> {
+    let names = super::paths_in(setting.program[1..].iter().cloned()).into_iter();
+    names.filter_map(|name| Some((name.clone().into(), fs::canonicalize(name).ok()?.into()))).collect()
+}
+
+/// What the job's own children may have done to a source is no change of the user's.
+fn renew_childrens(premises: &mut Premises, own: &Own) {
+    for (place, version) in &mut premises.sources {
+        if fs::metadata(place.path()).is_ok_and(|it| !is_untouched(&it, version) && own.has_file(&it)) {
+            *version = version_of(place.path()).unwrap_or(*version);
+        }
+    }
+}
+
 fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, setting: &Setting) {
-    let named = super::paths_in(setting.program[1..].iter().cloned());
-    let named = BTreeSet::from_iter(named.iter().flat_map(fs::canonicalize));
+    let named = BTreeSet::from_iter(targets(setting).into_values().map(PathBuf::from));
     for Reading { place, target, version, .. } in readings {
         let at = |path: &Path| Place { disks: place.disks, path: path.into() };
         let target = Path::new(target);
@@ -101,10 +116,11 @@ fn module_of(cached: &Path) -> Option<PathBuf> {
     Some(folder.join(cached.file_prefix()?).with_extension("py"))
 }
 
-fn differs(path: &Path, then: &Version) -> io::Result<bool> {
+fn differs(own: &Own, path: &Path, then: &Version) -> io::Result<bool> {
     let status = fs::metadata(path)?;
     Ok(status.is_file()
         && !is_untouched(&status, then)
+        && !own.has_file(&status)
         && (status.len() != then.length || begins_with(path, then)? == Some(false)))
 }
 
@@ -117,12 +133,15 @@ fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Pe
         let is_others = |disks| disks != me.disks && members.iter().any(|it| it.disks == disks);
         let is_excused =
             place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_name(place.path());
+        let arguments = manifest.premises.targets.iter().filter(|it| *it.1 == place.path);
+        let links = arguments.flat_map(|it| path::absolute(it.0)).filter(|it| !own.has_name(it));
+        let mut names = iter::once(place.path().to_owned()).chain(links);
         // One that is gone or closed, as a staged input may be, asks no other question.
-        if !is_excused && differs(place.path(), version).unwrap_or(false) {
+        if !is_excused && let Some(name) = names.find(|it| differs(&own, it, version).unwrap_or(false)) {
             return Err(format!(
                 "{} has changed since the program read it, and the job would go on with the old one; put that back, or \
                  remove --data to start anew, or set {TRUST_VARIABLE}=1",
-                place.path().display()
+                name.display()
             ));
         }
     }
@@ -142,7 +161,10 @@ fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
     let texts = program.iter().map(PathBuf::as_path).chain(scripts).flat_map(fs::read);
     // The text of `python -c` is an argument.
     for text in texts.chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())) {
-        if let Some(name) = changed.iter().find(|it| names(&text, it.as_bytes())) {
+        // An interpreter has thousands of words, and reads none of them but its own.
+        let start = if memchr::memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
+        let mut candidates = changed.iter().filter(|it| it.as_bytes().starts_with(start.as_bytes()));
+        if let Some(name) = candidates.find(|it| names(&text, it.as_bytes())) {
             return Err(format!(
                 "the variable {} is not as it was, and the job would go on with the old value; give it that, or remove \
                  --data to start anew, or set {TRUST_VARIABLE}=1",

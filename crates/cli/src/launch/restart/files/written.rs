@@ -4,7 +4,7 @@
 //! them again, and going on would do its work a second time.
 
 use super::survey::Duty;
-use super::versions::{begins_with, is_untouched, version_of};
+use super::versions::{begins_with, has_time_of, is_untouched, version_of};
 use super::{TRUST_VARIABLE, look};
 use lockclock_protocol::restart::{Lengths, Place, Version};
 use std::path::Path;
@@ -25,7 +25,7 @@ fn may_differ(path: &Path, then: &Version) -> io::Result<bool> {
     if is_untouched(&status, then) {
         return Ok(false);
     }
-    let has_only_another_time = status.len() == then.length && status.modified()? != then.modified;
+    let has_only_another_time = status.len() == then.length && !has_time_of(&status, then)?;
     Ok(!status.is_file() || begins_with(path, then)?.map_or(has_only_another_time, |is_same| !is_same))
 }
 

@@ -1,0 +1,7 @@
+# `--resume` was refused if the job's own child had updated an input
+
+- **Found by** an independent test of `--resume`.
+- **Showed as** "model has changed since the program read it", though nobody had touched it since the stop. 0.3.1 compared no inputs.
+- **Cause.** A source was dropped only if the program itself had written it.
+- **Fix.** Each checkpoint takes a new version of a source that has changed while a child ran, and such a change after the checkpoint is excused.
+- **Test.** `the_jobs_own_child_may_have_changed_an_input` in `tests/tests/disk/premises.rs`.
