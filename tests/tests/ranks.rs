@@ -2,6 +2,8 @@
 
 #[path = "ranks/beside_sections.rs"]
 mod beside_sections;
+#[path = "ranks/loaded_later.rs"]
+mod loaded_later;
 #[path = "ranks/unwatched.rs"]
 mod unwatched;
 

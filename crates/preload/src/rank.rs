@@ -2,7 +2,7 @@
 
 use crate::atomics;
 use crate::base::context::{ACTIVE, ProcessWide};
-use crate::base::{image, stop};
+use crate::base::{detours, image, stop};
 use crate::process::rank_calls;
 use crate::{stand_ins, trust};
 use lockclock::interpose::rebind;
@@ -41,13 +41,16 @@ pub fn prepare() {
     runtime::welcome();
     rebind::on_new_files(watch_code);
     stand_ins::install();
-    stand_ins::guard_libcs_locks();
     compare_libraries();
     watch_code();
 }
 
 fn watch_code() {
-    PREPARING.with(|()| atomics::ranks::watch());
+    runtime::on_trap(|context| atomics::ranks::serve(context) || detours::resume(context));
+    PREPARING.with(|()| {
+        stand_ins::guard_foreign_locks();
+        atomics::ranks::watch();
+    });
     runtime::on_real_fault(trust::serve);
     if trust::survey_in_rank() {
         atomics::unblocking::in_all_threads();

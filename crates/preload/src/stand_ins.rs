@@ -4,6 +4,7 @@
 //! program that loads this library itself is rebound as it does so.
 
 use crate::base::context::is_rank;
+use crate::base::detours::{self, Detour};
 use crate::base::image;
 use crate::base::program::environ;
 use crate::stdlib::long_texts;
@@ -12,7 +13,7 @@ use lockclock::interpose::rebind::{self, StandIn, StandIns};
 use lockclock::runtime;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::LINE_VARIABLE;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
 
 /// The files that libc consists of.
@@ -32,19 +33,27 @@ const LOCKING: [&str; 10] = [
 ];
 
 /// The functions of libc that take a lock. Ours never hand them one that lies in a region.
-const TAKING: [&CStr; 13] = [
+const TAKING: [&CStr; 21] = [
     c"pthread_mutex_lock",
     c"pthread_mutex_trylock",
     c"pthread_mutex_timedlock",
+    c"pthread_mutex_clocklock",
     c"pthread_rwlock_rdlock",
     c"pthread_rwlock_tryrdlock",
+    c"pthread_rwlock_timedrdlock",
+    c"pthread_rwlock_clockrdlock",
     c"pthread_rwlock_wrlock",
     c"pthread_rwlock_trywrlock",
+    c"pthread_rwlock_timedwrlock",
+    c"pthread_rwlock_clockwrlock",
+    c"pthread_barrier_wait",
+    c"pthread_once",
     c"pthread_spin_lock",
     c"pthread_spin_trylock",
     c"sem_wait",
     c"sem_trywait",
     c"sem_timedwait",
+    c"sem_clockwait",
     c"sem_post",
 ];
 
@@ -78,16 +87,34 @@ pub fn install_in_python() {
     }
 }
 
-/// A pointer to one of libc's locks may have been taken even earlier. The rank is stopped if that faults on a region.
-pub fn guard_libcs_locks() {
-    let code = || {
-        let objects = image::objects();
-        let libcs = objects.iter().filter(|it| LIBC.contains(&image::stem(it.file_name())));
-        let functions = libcs.flat_map(image::Object::function_extents);
+/// Sees to the locks of other files, which can be reached without a name: by a pointer that was taken earlier, or within the file.
+/// For a lock in a region, those of any OpenMP runtime lead to ours, and libc's stop the rank.
+///
+/// To be called before the files have their traps and gates.
+pub fn guard_foreign_locks() {
+    if runtime::welcome().job.mode == Mode::Ranks(1) {
+        return;
+    }
+    let objects = image::objects();
+    let is_libc = |file: &image::Object| LIBC.contains(&image::stem(file.file_name()));
+    // For those that get no detour.
+    runtime::refuse_foreign_locks(|| {
+        let functions = objects.iter().filter(|it| is_libc(it)).flat_map(image::Object::function_extents);
         functions.filter(|(name, _)| TAKING.contains(name)).map(|(_, code)| code).collect()
-    };
-    if runtime::welcome().job.mode != Mode::Ranks(1) {
-        runtime::refuse_foreign_locks(code);
+    });
+    // In a job that restarts, this library has been in front from the start.
+    let Some(shared) = runtime::shared_ranges().next().filter(|_| !is_rank()) else { return };
+    let own = objects.iter().filter(|it| it.is_this_library()).flat_map(image::Object::functions);
+    let openmps = BTreeMap::from_iter(own.filter(|(name, _)| is_openmps_lock(name.to_bytes())));
+    for file in objects.iter().filter(|it| !it.is_this_library()) {
+        let is_libc = is_libc(file);
+        let target = |name| match is_libc {
+            true => TAKING.contains(&name).then_some((runtime::stop_at_foreign_lock as *const ()).addr()),
+            false => openmps.get(name).copied(),
+        };
+        // SAFETY: ours take what their namesakes do, and the stop takes nothing.
+        let detour = |(name, code)| unsafe { Detour::new(code, target(name)?) };
+        detours::lay(file.function_extents().filter_map(detour).collect(), &shared);
     }
 }
 
@@ -121,29 +148,35 @@ fn stand_ins() -> StandIns {
         .chain(wrappers::for_locks())
         .chain(wrappers::for_timers())
         .filter(is_wanted)
-        .chain(overruled_by(b"libgomp.so", is_openmps_lock, &objects[..own], &objects[own]))
-        .chain(overruled_by(b"libatomic.so", crate::atomics::is_libatomics, &objects[..own], &objects[own]))
+        .chain(overruled_by_libgomp(&objects[..own], &objects[own]))
+        .chain(for_atomics(&objects[own]))
         .collect()
 }
 
 fn is_openmps_lock(name: &[u8]) -> bool {
-    name.starts_with(b"GOMP_atomic_") || name.starts_with(b"omp_") && name.windows(5).any(|it| it == b"_lock")
+    name.starts_with(b"omp_") && name.windows(5).any(|it| it == b"_lock")
 }
 
-/// The same for the functions that take a lock of another library's, where the loader has preferred that.
-fn overruled_by(
-    library: &[u8],
-    is_lock: fn(&[u8]) -> bool,
-    earlier: &[image::Object],
-    own: &image::Object,
-) -> StandIns {
-    let Some(library) = earlier.iter().find(|it| it.file_name().starts_with(library)) else {
-        return StandIns::new();
+/// One of our functions, in the place of the one that the loader prefers, if there is any.
+fn in_preferred_place((name, ours): (&'static CStr, usize)) -> (&'static CStr, StandIn) {
+    // SAFETY: the name is a C string.
+    (name, StandIn { real: unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr(), ours })
+}
+
+/// OpenMP's locks, where the loader has preferred libgomp's. That works even where code cannot be changed.
+fn overruled_by_libgomp(earlier: &[image::Object], own: &image::Object) -> StandIns {
+    let libgomp = earlier.iter().find(|it| it.file_name().starts_with(b"libgomp.so"));
+    let code = libgomp.map_or(0..0, |it| it.span(libc::PF_X));
+    let locks = own.functions().filter(|(name, _)| is_openmps_lock(name.to_bytes()));
+    locks.map(in_preferred_place).filter(|(_, it)| code.contains(&it.real)).collect()
+}
+
+/// All that compiled code calls for its atomics, whichever file it has been bound to, or none. `ctypes` loads this library out of others' sight.
+fn for_atomics(own: &image::Object) -> StandIns {
+    let is_for_atomics = |name: &[u8]| {
+        crate::atomics::is_libatomics(name)
+            || name.starts_with(b"GOMP_atomic_")
+            || name == b"__lockclock_serves_atomics"
     };
-    let stand_in = |(name, ours): (&'static CStr, usize)| {
-        // SAFETY: the name is a C string.
-        let real = unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr();
-        library.span(libc::PF_X).contains(&real).then_some((name, StandIn { real, ours }))
-    };
-    own.functions().filter(|(name, _)| is_lock(name.to_bytes())).filter_map(stand_in).collect()
+    own.functions().filter(|(name, _)| is_for_atomics(name.to_bytes())).map(in_preferred_place).collect()
 }

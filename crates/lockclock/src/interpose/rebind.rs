@@ -31,7 +31,7 @@ const R_X86_64_JUMP_SLOT: u32 = 7;
 /// The addresses of a function, and of what stands in for it.
 #[derive(Clone, Copy)]
 pub struct StandIn {
-    /// libc's.
+    /// The one that the loader finds, or zero.
     pub real: usize,
     /// Ours.
     pub ours: usize,
@@ -59,7 +59,7 @@ static REBOUND: Mutex<(u64, BTreeSet<usize>)> = Mutex::new((0, BTreeSet::new()))
 pub fn install(choose: impl FnOnce() -> StandIns) {
     if STAND_INS.get().is_none() {
         // Outside the cell's lock, since a constructor may call this with the loader's lock, which `choose` needs.
-        let chosen = privately(choose);
+        let chosen = privately(|| super::keeping_dlerror(choose));
         STAND_INS.get_or_init(|| chosen);
     }
     catch_up();
@@ -218,8 +218,9 @@ unsafe extern "C" fn substitute(handle: *mut c_void, name: *const c_char) -> usi
     // SAFETY: the caller owes `dlsym` a handle and a C string.
     unsafe {
         let stand_in = STAND_INS.get().and_then(|all| all.get(CStr::from_ptr(name)));
-        let is_found =
-            |it: &&StandIn| handle != libc::RTLD_NEXT && libc::dlsym(handle, name).addr() == it.real;
+        let is_found = |it: &&StandIn| {
+            it.real != 0 && handle != libc::RTLD_NEXT && libc::dlsym(handle, name).addr() == it.real
+        };
         stand_in.filter(is_found).map_or(0, |it| it.ours)
     }
 }

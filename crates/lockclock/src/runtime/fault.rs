@@ -120,11 +120,16 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
 
 fn refuse_foreign_lock(site: usize) {
     if FOREIGN_LOCKS.get().is_some_and(|functions| functions.iter().any(|code| code.contains(&site))) {
-        fatal(format_args!(
-            "a rank called libc's own function for a lock in a region, where that keeps no other rank out; load liblockclock.so \
-             before looking such functions up"
-        ));
+        stop_at_foreign_lock();
     }
+}
+
+/// Stops a rank that has called such code.
+pub extern "C" fn stop_at_foreign_lock() -> ! {
+    fatal(format_args!(
+        "a rank called libc's own function for a lock in a region, where that keeps no other rank out; load liblockclock.so \
+         before looking such functions up"
+    ))
 }
 
 /// A Rust rank's atomic instructions are not trapped, so one would change only its own node's page. Under a mutex that is right.

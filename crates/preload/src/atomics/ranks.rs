@@ -43,7 +43,6 @@ pub fn is_listener() -> bool {
 
 /// Sets the traps in all that is loaded now.
 pub fn watch() {
-    runtime::on_trap(serve);
     if sites::watch_in_rank() && !IS_LISTENING.replace(true) {
         listen();
         if rustix::thread::gettid() != rustix::process::getpid() {
@@ -203,7 +202,8 @@ fn lock_all_words(operands: &[Range<usize>]) {
     }
 }
 
-fn serve(context: &mut ucontext_t) -> bool {
+/// Makes the atomic instruction that has trapped. False for any other trap.
+pub fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let Some((instruction, _)) = sites::instruction_at(address) else { return false };
     let mut registers = Registers(&mut context.uc_mcontext.gregs);

@@ -1,9 +1,11 @@
 //! How libgomp's names come to us. Outside a threads program, such as in ranks, they go on to libgomp itself.
 
 use crate::base::context::{ACTIVE, in_program, is_child};
+use crate::base::image;
 use libc::c_void;
 use lockclock::interpose::Next;
 use lockclock::runtime;
+use std::ffi::CStr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -50,10 +52,23 @@ pub fn original(function: &Next) -> *mut c_void {
     // SAFETY: both names are C strings.
     function.found_by(|name| unsafe {
         let find = |library| Some(libc::dlsym(library, name.as_ptr())).filter(|it| !it.is_null());
-        let load = || Some(libc::dlopen(c"libgomp.so.1".as_ptr(), libc::RTLD_NOW)).filter(|it| !it.is_null());
-        find(libc::RTLD_NEXT).or_else(|| find(load()?)).unwrap_or_else(|| {
-            runtime::fatal(format_args!("no OpenMP runtime here has {name:?}; install libgomp"))
-        })
+        let load = |file: &CStr| Some(libc::dlopen(file.as_ptr(), libc::RTLD_NOW)).filter(|it| !it.is_null());
+        // A wheel has a copy under another name.
+        let copy = || {
+            runtime::privately(|| {
+                Some(
+                    image::objects()
+                        .iter()
+                        .find(|it| !it.is_this_library() && it.symbol(name).is_some())?
+                        .name,
+                )
+            })
+        };
+        find(libc::RTLD_NEXT)
+            .or_else(|| find(load(c"libgomp.so.1").or_else(|| load(copy()?))?))
+            .unwrap_or_else(|| {
+                runtime::fatal(format_args!("no OpenMP runtime here has {name:?}; install libgomp"))
+            })
     })
 }
 

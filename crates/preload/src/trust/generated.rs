@@ -1,7 +1,7 @@
 //! Finds the executable memory that is no loaded file's.
 
 use super::files;
-use crate::base::{image, stop};
+use crate::base::{detours, image, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use rangemap::RangeMap;
@@ -19,7 +19,7 @@ pub fn find() -> RangeMap<usize, MprotectFlags> {
     let mut found: RangeMap<_, _> = String::from_utf8_lossy(&maps).lines().filter_map(executable).collect();
     let (objects, emulators) =
         (image::objects(), runtime::emulators_page().map(|page| page..page + PAGE_SIZE));
-    let known = objects.iter().flat_map(image::Object::code).chain(emulators);
+    let known = objects.iter().flat_map(image::Object::code).chain(emulators).chain(detours::pages());
     known.filter(|code| !code.is_empty()).for_each(|code| found.remove(files::pages_of(code)));
     found
 }
