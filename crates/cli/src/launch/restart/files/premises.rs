@@ -4,8 +4,9 @@
 //! one of its scripts has its name anywhere, unless it describes the session or the machine.
 
 use super::TRUST_VARIABLE;
+use super::aside::CLOCK_MARGIN;
 use super::own::Own;
-use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
+use super::versions::{SMALL_BYTES, begins_with, is_untouched, stamp_of, version_of};
 use crate::launch::nodes::environment;
 use crate::launch::setting::Setting;
 use lockclock_node::program::find_program_on;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io, iter, path};
 
 /// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
@@ -39,9 +41,12 @@ pub fn gather(
         premises.sources = earlier.sources.clone();
         premises.sources.retain(|place, _| answers_for(place));
         add_sources(&mut premises, readings(undo.outstanding()), setting);
-        renew_childrens(&mut premises, &Own::of(undo));
+        if undo.records().any(|it| matches!(it, Record::Spawned(..) | Record::Irreversible(_))) {
+            renew(&mut premises, earlier.time);
+        }
     }
     if term.place() == 0 {
+        premises.time = Some(SystemTime::now());
         premises.targets = targets(setting);
         premises.variables = variables(setting);
     }
@@ -77,10 +82,13 @@ fn targets(setting: &Setting) -> BTreeMap<OsString, OsString> {
     names.filter_map(|name| Some((name.clone().into(), fs::canonicalize(name).ok()?.into()))).collect()
 }
 
-/// What the job's own children may have done to a source is no change of the user's.
-fn renew_childrens(premises: &mut Premises, own: &Own) {
-    for (place, version) in &mut premises.sources {
-        if fs::metadata(place.path()).is_ok_and(|it| !is_untouched(&it, version) && own.has_file(&it)) {
+/// The job has made changes that are not in its log `since` the last checkpoint, as by a child. So an input that has changed
+/// meanwhile is taken as it is now.
+fn renew(premises: &mut Premises, since: Option<SystemTime>) {
+    for (place, version) in premises.sources.iter_mut().filter(|it| !is_own_module(it.0.path())) {
+        if fs::metadata(place.path())
+            .is_ok_and(|it| Some(stamp_of(&it).1 + CLOCK_MARGIN) > since && !is_untouched(&it, version))
+        {
             *version = version_of(place.path()).unwrap_or(*version);
         }
     }
