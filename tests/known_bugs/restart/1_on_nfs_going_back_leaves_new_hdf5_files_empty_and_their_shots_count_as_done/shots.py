@@ -10,6 +10,7 @@ names = [f"shot{shot}.h5" for shot in range(6)]
 for shot, name in enumerate(names):
     if os.path.exists(name):
         continue
+    time.sleep(0.3)  # This stands for the computation.
     traces = numpy.full((100, 100), shot + 1.0)
     if sys.argv[1] == "control":
         traces.tofile(name)

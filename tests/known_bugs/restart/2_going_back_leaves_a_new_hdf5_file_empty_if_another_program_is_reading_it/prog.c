@@ -3,9 +3,10 @@
 #include <sys/file.h>
 
 int main(void) {
-    const char *names[] = {"shot0", "shot1"};
-    for (int shot = 0; shot < 2; shot++) {
+    const char *names[] = {"shot0", "shot1", "shot2", "shot3"};
+    for (int shot = 0; shot < 4; shot++) {
         if (!access(names[shot], F_OK)) continue;
+        compute(300);
         int file = open(names[shot], O_RDWR | O_CREAT | O_TRUNC, 0600);
         NEED(!flock(file, LOCK_EX | LOCK_NB) && write(file, "traces", 6) == 6 && !close(file));
     }
