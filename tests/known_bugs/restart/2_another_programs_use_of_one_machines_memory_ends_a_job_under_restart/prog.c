@@ -1,0 +1,1 @@
+../../../harness/short_of_threads.c
