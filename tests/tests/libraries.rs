@@ -119,6 +119,22 @@ fn a_thread_that_jumps_into_a_library_that_it_has_not_loaded_can_be_profiled() {
 }
 
 #[test]
+fn the_build_of_openblas_for_openmp_runs_in_its_caller() {
+    const FOLDER: &str = "/usr/lib/x86_64-linux-gnu/openblas-openmp";
+    let library = format!("{FOLDER}/libopenblas.so.0");
+    if !installed(&[&library]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.compile(
+        "tests/programs/libraries/product.c",
+        &["-fopenmp", &library, &format!("-Wl,-rpath,{FOLDER}")],
+    );
+    let job = sandbox.shell("OMP_NUM_THREADS=3 ./lockclock run -- ./product");
+    assert_eq!(job.finish().success(), "RIGHT product\n");
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;

@@ -15,11 +15,14 @@ mod compilers;
 mod first_values;
 mod fortrans_runtime;
 pub mod loader;
+mod openblas;
 pub mod renewal;
 pub mod startup;
 mod statics;
 mod thread_data;
 mod users;
+
+pub use openblas::before_leaving;
 
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
 use crate::base::image::{self, Constructor, Object};
@@ -31,6 +34,7 @@ use catalogue::Load;
 use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::{PAGE_SIZE, PageBytes};
+use openblas::is_openblas;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::Range;
@@ -51,22 +55,6 @@ fn is_runtime(path: &[u8]) -> bool {
 /// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
 fn is_private(path: &[u8], library: &Object) -> bool {
     is_runtime(path) || is_openblas(path, library)
-}
-
-fn is_openblas(path: &[u8], library: &Object) -> bool {
-    let is_its_own = |(name, _): (&CStr, _)| name.to_string_lossy().contains("openblas_set_num_threads");
-    String::from_utf8_lossy(image::file_name(path)).contains("openblas")
-        && library.functions().any(is_its_own)
-}
-
-/// To be called as a thread ends. The buffers of its own pools are shared memory, which would outlast its process.
-pub fn before_leaving() {
-    for library in image::objects().into_iter().filter(|it| is_openblas(it.file_name(), it)) {
-        for (_, shutdown) in library.functions().filter(|(name, _)| *name == c"blas_shutdown") {
-            // SAFETY: it takes no argument, and this thread will not call the library again.
-            unsafe { std::mem::transmute::<usize, extern "C" fn()>(shutdown)() };
-        }
-    }
 }
 
 /// Whether `address` lies in the executable, or in a library whose globals are shared.
@@ -108,8 +96,7 @@ pub fn refuse_private_routine(routine: usize) {
     if let Some(library) = image::around(routine).filter(|library| !is_runtime(library.file_name())) {
         stop(format_args!(
             "had {} start threads, which cannot work, since each thread has its own globals of that library. Call it \
-             from your own threads instead, and leave it with one: for OpenBLAS, link its pthread or serial build, \
-             and do not call openblas_set_num_threads",
+             from your own threads instead, and leave it with one: for OpenBLAS, do not call openblas_set_num_threads",
             library.path().display()
         ));
     }
@@ -156,6 +143,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
         }
     }
     arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
+    arrivals.iter().for_each(|it| openblas::keep_to_one_thread(&it.object));
     cores::undo_binding();
     if iostreams::start() {
         settings::note_cxx();

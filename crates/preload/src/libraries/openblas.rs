@@ -1,0 +1,35 @@
+//! OpenBLAS runs in the thread that calls it, and each thread has its own globals of it.
+
+use crate::base::image::{self, Object};
+use libc::c_int;
+use std::ffi::CStr;
+
+/// Whether this file, which has that path, is a build of it.
+pub fn is_openblas(path: &[u8], library: &Object) -> bool {
+    let is_its_own = |(name, _): (&CStr, _)| name.to_string_lossy().contains("openblas_set_num_threads");
+    String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+        && library.functions().any(is_its_own)
+}
+
+/// To be called as a thread ends. The buffers of its own pools are shared memory, which would outlast its process.
+pub fn before_leaving() {
+    for library in image::objects().into_iter().filter(|it| is_openblas(it.file_name(), it)) {
+        for (_, shutdown) in library.functions().filter(|(name, _)| *name == c"blas_shutdown") {
+            // SAFETY: it takes no argument, and this thread will not call the library again.
+            unsafe { std::mem::transmute::<usize, extern "C" fn()>(shutdown)() };
+        }
+    }
+}
+
+/// Its build for OpenMP takes its number of threads from there, whatever `OPENBLAS_NUM_THREADS` says.
+pub fn keep_to_one_thread(library: &Object) {
+    extern "C" fn one() -> c_int {
+        1
+    }
+    if is_openblas(library.file_name(), library) {
+        // SAFETY: that has the same type.
+        unsafe {
+            library.rebind(|name| (name == c"omp_get_max_threads").then_some((one as *const ()).addr()))
+        };
+    }
+}
