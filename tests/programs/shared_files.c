@@ -11,7 +11,7 @@
 #include <unistd.h>
 
 #define NEED(condition) ((condition) || (perror(#condition), exit(3), 0))
-enum { THREADS = 4, LINES = 300 };
+enum { THREADS = 4, LINES = 300, GATHERS = 100 };
 
 static int shared;
 
@@ -76,6 +76,17 @@ int main(int argc, char **argv) {
         NEED(open("made", O_WRONLY | O_CREAT | O_EXCL, 0600) >= 0);
     } else if (!strcmp(scene, "new")) {
         NEED(access("made", F_OK) && write(open("made", O_WRONLY | O_CREAT, 0600), "1", 1) == 1);
+    } else if (!strcmp(scene, "new_and_locked")) {
+        NEED(access("made", F_OK) && !flock(shared = open("made", O_RDWR | O_CREAT, 0600), LOCK_EX | LOCK_NB));
+        NEED(write(shared, "1", 1) == 1 && !close(shared));
+    } else if (!strcmp(scene, "gathers")) {
+        int files[GATHERS];
+        for (int it = 0; it < GATHERS; it++) {
+            char name[16];
+            sprintf(name, "gather%d", it);
+            NEED(!flock(files[it] = creat(name, 0600), LOCK_EX | LOCK_NB));
+        }
+        for (int it = 0; it < 2 * GATHERS; it++) NEED(write(files[it % GATHERS], "1", 1) == 1);
     } else if (!strcmp(scene, "scribble")) {
         pthread_t threads[THREADS];
         struct stat status;

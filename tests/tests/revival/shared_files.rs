@@ -117,8 +117,18 @@ fn a_file_that_the_job_must_be_the_first_to_make_is_not_removed_from_under_a_wri
 
 #[test]
 fn but_one_is_that_another_only_reads() {
-    let play = play("new");
-    let _reader = fs::File::open(play.sandbox.path("made")).unwrap();
+    for scene in ["new", "new_and_locked"] {
+        let play = play(scene);
+        let _reader = fs::File::open(play.sandbox.path("made")).unwrap();
+        assert_goes_back(play);
+    }
+}
+
+#[test]
+fn the_log_does_not_name_every_lock_at_every_write() {
+    let play = Play::on(stage_with_data(), &format!("{NEVER} --data saved"), "gathers");
+    let mentions = play.sandbox.shell("grep -rao gather99 saved/machine-0").finish().success();
+    assert!(mentions.lines().count() < 100, "{mentions}");
     assert_goes_back(play);
 }
 

@@ -96,6 +96,14 @@ impl Guards {
         self.0.contains_key(path)
     }
 
+    /// The inodes for whose locks some process of this kernel's is waiting, if there are any guards.
+    pub fn awaited(&self) -> BTreeSet<u64> {
+        let all = (!self.0.is_empty()).then(|| std::fs::read_to_string("/proc/locks").ok()).flatten();
+        // As in `1: -> FLOCK ADVISORY WRITE 4021 08:01:77 0 EOF`.
+        let inode = |line: &str| line.split_once("->")?.1.rsplit(':').next()?.split(' ').next()?.parse().ok();
+        all.unwrap_or_default().lines().filter_map(inode).collect()
+    }
+
     /// Gives up those on one file.
     pub fn release(&mut self, path: &Path) {
         self.0.remove(path);

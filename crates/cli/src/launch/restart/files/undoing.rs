@@ -262,7 +262,7 @@ impl<'a> Undoing<'a> {
 
     /// Removes what the job has made, but only empties a file that [another program uses](super::users).
     fn remove_new(&self, put_back: PutBack, guards: &mut Guards) -> Result<(), Failure> {
-        let shareable = self.duty.shareable();
+        let (shareable, awaited) = (self.duty.shareable(), guards.awaited());
         let mut new = Vec::from_iter(
             self.earliest.iter().rev().filter(|it| matches!(it.1, Was::Nothing)).map(|it| *it.0),
         );
@@ -280,7 +280,9 @@ impl<'a> Undoing<'a> {
                     put_back(path, &|path| self.shorten(path, 0))?;
                     guards.release(path);
                 }
-                if self.users.has_other(path, &now, was_guard) {
+                // An HDF5 file is its own guard. Left there empty for a mere reader, it would pass for finished work.
+                let may_be_awaited = was_guard && (now.len() == 0 || awaited.contains(&now.ino()));
+                if self.users.has_other(path, &now, may_be_awaited) {
                     put_back(path, &|path| if was_guard { Ok(()) } else { self.shorten(path, 0) })?;
                     continue;
                 }

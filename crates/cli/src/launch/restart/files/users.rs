@@ -35,8 +35,8 @@ impl<'a> Users<'a> {
         Self { stale: lost_with_machines(log).into_iter().map(|it| it.inode).collect(), is_own }
     }
 
-    /// Whether another program has this file locked, or open for writing. One that `was_guard` may have waiters too.
-    pub fn has_other(&self, path: &Path, now: &Metadata, was_guard: bool) -> bool {
+    /// Whether another program has this file locked, or open for writing. If it `may_be_awaited`, any who has it open counts.
+    pub fn has_other(&self, path: &Path, now: &Metadata, may_be_awaited: bool) -> bool {
         let is_locked = || {
             let lock = |bytes| Lock {
                 holder: (0, 0),
@@ -49,10 +49,9 @@ impl<'a> Users<'a> {
         };
         let is_used = match is_local(path).then(|| is_open(path, false)).flatten() {
             Some(false) => false,
-            Some(true) => was_guard || is_open(path, true) == Some(true) || is_locked(),
+            Some(true) => may_be_awaited || is_open(path, true) == Some(true) || is_locked(),
             None if !self.stale.contains(&now.ino()) && is_locked() => true,
-            // An HDF5 file is its own guard. Left there empty, it would pass for finished work.
-            None => return was_guard && self.has_only_own(now) == Some(false),
+            None => return may_be_awaited && self.has_only_own(now) == Some(false),
         };
         is_used && self.has_only_own(now) != Some(true)
     }
