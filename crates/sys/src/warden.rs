@@ -313,8 +313,8 @@ pub struct Writer {
     pub thread: i32,
     /// Where it has the new bytes, if they lie in one piece.
     pub address: Option<u64>,
-    /// Whether its process has ever asked for a lock on a file.
-    pub may_have_locks: bool,
+    /// How often its process has asked for a lock on a file.
+    pub lock_requests: u64,
 }
 
 /// A file just after a call has changed it.

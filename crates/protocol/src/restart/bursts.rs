@@ -32,7 +32,7 @@ pub struct Burst {
     pub found: Stamp,
     /// It writes nothing outside these.
     pub bytes: Range<u64>,
-    /// The exclusive locks that its process had on any files.
+    /// The exclusive locks that its process had on any files, but for those that an earlier burst has named.
     pub guards: Vec<Lock>,
     /// If it is a single write that another program's may follow at once: an append, or one under such a lock, which passes on as
     /// soon as the worker dies.

@@ -41,8 +41,7 @@ impl Write {
     }
 
     pub(super) fn announce(&mut self, change: Change) -> Verdict {
-        let writer =
-            Writer { thread: own_thread(), address: self.address, may_have_locks: locks::requests() > 0 };
+        let writer = Writer { thread: own_thread(), address: self.address, lock_requests: locks::requests() };
         let verdict = ask_for_lease(&FromWorker::Write(change, writer));
         self.is_to_be_flushed = matches!(verdict, Verdict::IsToBeFlushed);
         verdict

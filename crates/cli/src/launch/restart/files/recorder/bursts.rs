@@ -7,10 +7,10 @@ use crate::launch::restart::files::appends::{FLOOD_APPENDS, FLOOD_GAP};
 use crate::launch::restart::files::foreign::{page_checksums, stamp_of};
 use crate::launch::restart::files::locks;
 use lockclock_node::seal::random;
-use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Place, Record, Stamp};
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Lock, Place, Record, Stamp};
 use lockclock_sys::warden::{Outcome, Writer};
 use rangemap::RangeSet;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::Path;
@@ -18,6 +18,8 @@ use std::time::{Duration, Instant};
 
 /// The most bytes that a burst claims beyond the write that begins it.
 const MAX_AHEAD: u64 = 64 << 20;
+/// Unless a lock is asked for, a search for guards is made again only after so many times as long as it took.
+const SEARCH_REST: u32 = 10;
 pub const ALL_BYTES: Range<u64> = 0..u64::MAX;
 
 /// A worker's process id, and the id of one of its threads.
@@ -42,6 +44,18 @@ pub struct Bursts {
     open: BTreeMap<(Thread, Birth), Open>,
     /// The file of each call whose outcome has yet to come.
     calls: BTreeMap<Thread, Birth>,
+    /// The guards that have been recorded, and each thread's last search for those.
+    guards: BTreeSet<Lock>,
+    searches: BTreeMap<Thread, Search>,
+}
+
+/// A look through all of a process's descriptors.
+struct Search {
+    /// As in [`Writer`].
+    lock_requests: u64,
+    has_found_any: bool,
+    /// A lock may also go by a `close`, or come to another thread that has waited for it.
+    good_until: Instant,
 }
 
 struct Open {
@@ -139,10 +153,9 @@ impl Bursts {
         }
         let last = self.open.remove(&key);
         let streak = last.as_ref().map_or(0, |it| it.streak.saturating_add(1));
-        let held =
-            call.writer.may_have_locks.then(|| locks::held_by((disks, call.pid))).into_iter().flatten();
-        let guards = Vec::from_iter(held.map(|it| it.1).filter(|it| it.is_exclusive));
-        let is_exposed = (call.appends || !guards.is_empty()) && streak < FLOOD_APPENDS;
+        let mut guards = Vec::new();
+        let is_guarded = call.writer.lock_requests > 0 && self.find_guards(disks, &call, &mut guards);
+        let is_exposed = (call.appends || is_guarded) && streak < FLOOD_APPENDS;
         let exact = is_exposed.then(|| call.exactly(&found)).flatten();
         let claimed =
             last.as_ref().filter(|_| exact.is_none()).map_or(reach.clone(), |it| it.next_claim(&reach));
@@ -162,6 +175,24 @@ impl Bursts {
         self.open.insert(key, open);
         let burst = Burst { id, place, found, bytes: claimed, guards, exact };
         last.and_then(Open::end).into_iter().chain([Record::Writing(Box::new(burst))]).collect()
+    }
+
+    /// Whether the caller's process has any exclusive lock. Adds those to the `new` ones that have not been recorded.
+    fn find_guards(&mut self, disks: u64, call: &Call, new: &mut Vec<Lock>) -> bool {
+        let (thread, lock_requests, start) =
+            ((call.pid, call.writer.thread), call.writer.lock_requests, Instant::now());
+        if let Some(last) = self.searches.get(&thread)
+            && last.lock_requests == lock_requests
+            && start < last.good_until
+        {
+            return last.has_found_any;
+        }
+        let held = locks::held_by((disks, call.pid)).into_iter().map(|it| it.1);
+        let held = Vec::from_iter(held.filter(|it| it.is_exclusive));
+        let (has_found_any, good_until) = (!held.is_empty(), start + start.elapsed() * SEARCH_REST);
+        new.extend(held.into_iter().filter(|it| self.guards.insert(it.clone())));
+        self.searches.insert(thread, Search { lock_requests, has_found_any, good_until });
+        has_found_any
     }
 
     /// Takes the outcome of a thread's call. A worker does not look at a file that it has changed by name.
