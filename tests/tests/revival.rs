@@ -1,5 +1,7 @@
 //! `--on-failure restart`: what a process has when it is brought back, and what it has done that cannot be taken back.
 
+#[path = "revival/childrens_inputs.rs"]
+mod childrens_inputs;
 #[path = "revival/file_locks.rs"]
 mod file_locks;
 #[path = "revival/given_id.rs"]

@@ -489,6 +489,7 @@ impl Host for Machine {
         heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
         let log = heritage.map(|it| it.undo);
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
+        recorder.to_be_remade = log.as_ref().map(files::to_be_remade).unwrap_or_default();
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
         term.with(|state| {
             state.run.workers.past = past;

@@ -11,6 +11,12 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
     let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;
     uncopied.into_iter().for_each(|file| recorder.uncopied.add(file));
     let records = finds(&mut recorder);
+    if let Some(path) = &recorder.stale_input {
+        return Err(term.stop(format!(
+            "{} has changed since the program read it before going back, and no child has made it again",
+            path.display()
+        )));
+    }
     for path in recorder.stashes.take_new() {
         term.warden.note_stash(recorder.interval, path);
     }

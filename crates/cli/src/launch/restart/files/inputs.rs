@@ -6,7 +6,7 @@
 //! own too. Samples pass only another machine's copy of a file that was never hashed whole, or one that keeps growing.
 
 use super::own::Own;
-use super::versions::{begins_with, is_untouched, recognise};
+use super::versions::{begins_with, is_untouched, recognise, version_of};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
 use lockclock_sys::warden::is_installed;
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Programs make again what is missing or stale in such folders, so each machine's may differ.
 const CACHES: [&str; 2] = ["__pycache__", ".cache"];
@@ -26,6 +26,33 @@ enum State {
     Changed,
     /// It has been touched or replaced, has the same samples, and had not been hashed whole.
     Doubtful,
+}
+
+fn is_cached(reading: &Reading) -> bool {
+    Path::new(&reading.target)
+        .iter()
+        .chain(reading.place.path())
+        .any(|part| CACHES.iter().any(|it| part == *it))
+}
+
+/// Whether each machine may have its own version.
+fn may_differ(reading: &Reading) -> bool {
+    is_cached(reading) || is_installed(reading.target.as_ref()) || is_installed(reading.place.path())
+}
+
+/// The inputs that differ from what the job last read, and have passed since a child may have made them, as they are now. Only time
+/// speaks for that, so none may be read before it has indeed been made again.
+pub fn to_be_remade(log: &UndoLog) -> BTreeMap<PathBuf, Version> {
+    let own = Own::of(log);
+    let readings = log.records().filter_map(|it| if let Record::Read(it) = it { Some(it) } else { None });
+    let mut last = BTreeMap::from_iter(readings.map(|it| (Path::new(&it.target), it)));
+    last.retain(|path, it| own.children.has(it.version.stamp.1) && !may_differ(it) && !own.has_logged(path));
+    let changed = |(path, Reading { version: then, .. }): (&Path, &Reading)| {
+        let now = version_of(path).filter(|now| now.stamp != then.stamp)?;
+        (now.length != then.length || begins_with(path, then).ok()? == Some(false))
+            .then(|| (path.into(), now))
+    };
+    last.into_iter().filter_map(changed).collect()
 }
 
 /// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was read from other disks.
@@ -41,8 +68,8 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     let path = if is_rerouted { reading.place.path() } else { target };
     // A child that had put it there will do so again.
     let is_childs = own.children.has(then.stamp.1);
-    let is_cached = target.iter().chain(reading.place.path()).any(|part| CACHES.iter().any(|it| part == *it));
-    if !is_here && (is_childs || is_cached || is_installed(target) || is_installed(reading.place.path()))
+    let is_cached = is_cached(reading);
+    if !is_here && (is_childs || may_differ(reading))
         || !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it))
     {
         return Ok(State::AsRead);
@@ -124,7 +151,6 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
 
 #[cfg(test)]
 mod tests {
-    use super::super::versions::version_of;
     use super::*;
     use lockclock_protocol::restart::{CheckpointId, Place, Seen, Traits, Was};
     use std::os::unix::fs::MetadataExt;

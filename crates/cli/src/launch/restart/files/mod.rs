@@ -39,7 +39,7 @@ pub mod written;
 pub use aside::{Aside, Watch};
 pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};
 pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
-pub use inputs::check_inputs;
+pub use inputs::{check_inputs, to_be_remade};
 pub use links::check_links;
 pub use names::{is_local, resolve};
 pub use recorder::Recorder;

@@ -16,7 +16,7 @@ use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{caches, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name, Outcome, Writer};
 use rustix::fs::{fstat, tell};
@@ -58,6 +58,9 @@ pub struct Recorder {
     claiming: Option<PathBuf>,
     /// The files that have been read, as they last were then, each with those who have read that.
     read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
+    /// As [`to_be_remade`](super::to_be_remade) has given them, and one that the program is about to use as it is.
+    pub to_be_remade: BTreeMap<PathBuf, Version>,
+    pub stale_input: Option<PathBuf>,
     /// How many have counted against [`MAX_READ`].
     readings: usize,
     /// The links that have been recorded, each with what it said.
@@ -127,8 +130,13 @@ impl Recorder {
         let looks = self.looks.next(last == self.interval);
         let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
-        *self =
-            Self { looks, sections, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
+        let to_be_remade = std::mem::take(&mut self.to_be_remade);
+        *self = Self {
+            looks,
+            sections,
+            to_be_remade,
+            ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
+        };
         self.stashes.data = data;
     }
 

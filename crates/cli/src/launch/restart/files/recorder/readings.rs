@@ -146,7 +146,12 @@ impl Recorder {
     }
 
     fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
-        if self.is_jobs(target) || is_systems(target) || self.has_given_up {
+        if let Some(left) = self.to_be_remade.remove(target)
+            && versions::version_of(target).is_some_and(|now| now.stamp == left.stamp)
+        {
+            self.stale_input = Some(path);
+            return;
+        } else if self.is_jobs(target) || is_systems(target) || self.has_given_up {
             return;
         }
         let seen = self.seen_now();

@@ -1,0 +1,32 @@
+//! With `--rerun-children`, an input that has changed is not put down to a child.
+
+use super::*;
+
+fn play(options: &str, how: &str) -> Play {
+    let sandbox = stage_of("tests/programs/tool_user.c");
+    // The pause only keeps these files clear of a child's time.
+    sandbox.shell("echo 1500 | tee model copy errors; mkdir inner; sleep 0.1").finish().success();
+    Play::on(sandbox, &format!("{NEVER} --rerun-children {options}"), how)
+}
+
+fn finish(play: Play) -> lockclock_tests::Finished {
+    play.go_back();
+    play.open("end");
+    play.job.finish()
+}
+
+#[test]
+fn one_that_came_while_a_child_ran_is_not_read_again_once_it_is_edited() {
+    let play = play("", "delivered");
+    for (velocity, gate, next) in [("1500", "one", "at two"), ("3000", "two", "at the end")] {
+        fs::write(play.sandbox.path("model"), velocity).unwrap();
+        play.open(gate);
+        await_words(&play.job, next);
+    }
+    assert!(finish(play).failure().contains("model has changed"));
+}
+
+#[test]
+fn one_that_a_child_makes_again_is() {
+    assert_eq!(finish(play("", "remade")).success(), "1500\n");
+}
