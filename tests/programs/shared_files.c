@@ -79,6 +79,15 @@ int main(int argc, char **argv) {
     } else if (!strcmp(scene, "new_and_locked")) {
         NEED(access("made", F_OK) && !flock(shared = open("made", O_RDWR | O_CREAT, 0600), LOCK_EX | LOCK_NB));
         NEED(write(shared, "1", 1) == 1 && !close(shared));
+    } else if (!strcmp(scene, "linked")) {
+        NEED(write(shared = creat("partial", 0600), "1", 1) == 1 && !close(shared));
+        NEED(link("partial", "data") && !link("partial", "made") && !link("partial", "twin") && !unlink("partial"));
+    } else if (!strcmp(scene, "relinked")) {
+        char first[2];
+        NEED(read(open("data", O_RDONLY), first, 1) == 1 && read(open("latest", O_RDONLY), first + 1, 1) == 1);
+        NEED(!memcmp(first, "05", 2) && write(creat("data", 0600), "1", 1) == 1 && !unlink("latest") && !link("data", "latest"));
+    } else if (!strcmp(scene, "linked_old")) {
+        NEED(!link("data", "made") && write(open("made", O_WRONLY), "1", 1) == 1);
     } else if (!strcmp(scene, "gathers")) {
         int files[GATHERS];
         for (int it = 0; it < GATHERS; it++) {

@@ -276,6 +276,8 @@ pub enum Change {
     Removal(Name),
     /// Both of those, for a thing that gets another name.
     Move(Name, Name),
+    /// That nothing lies under the second name, which the first one's file is to have too.
+    Link(Name, Name),
     /// The offset in a file that the program has inherited, and so shares with its warden.
     InheritedOffset(RawFd),
     /// The locks on an open file, by a call that fails if another has one.
@@ -301,7 +303,7 @@ impl Change {
     pub fn is_contestable(&self) -> bool {
         match self {
             Self::Creation(name) | Self::Directory(name) | Self::Removal(name) => !name.follows,
-            other => matches!(other, Self::Move(..) | Self::Lock(..)),
+            other => matches!(other, Self::Move(..) | Self::Link(..) | Self::Lock(..)),
         }
     }
 }

@@ -137,3 +137,13 @@ fn the_jobs_own_racing_threads_are_not_taken_for_another_program() {
     let sandbox = assert_goes_back(play("scribble"));
     assert_eq!(fs::read_to_string(sandbox.path("data")).unwrap(), "same");
 }
+
+#[test]
+fn a_hard_link_is_undone_if_its_file_is_new() {
+    let sandbox = assert_goes_back(play("linked"));
+    assert_eq!(sandbox.shell("cat data made twin; [ ! -e partial ]").finish().success(), "000011");
+    let sandbox = stage_with_data();
+    fs::write(sandbox.path("latest"), "5").unwrap();
+    assert_goes_back(Play::on(sandbox, NEVER, "relinked"));
+    play("linked_old").assert_cannot_go_back("made a hard link");
+}

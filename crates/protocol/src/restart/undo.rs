@@ -245,6 +245,8 @@ pub enum Record {
     Shareable(Place),
     /// This file or directory is about to get that other name.
     Moved(Place, Birth, OsString),
+    /// This name is about to be given to that file, which has another.
+    Linked(Place, Birth),
     /// This file is about to be renamed, and is too large to be copied for that. Its bytes are recorded as they are
     /// changed, under whatever name it has by then, up to this length.
     Uncopied(Place, Birth, u64),
@@ -365,6 +367,7 @@ impl Record {
             | Self::Vacated { place, .. }
             | Self::Appended { place, .. }
             | Self::Uncopied(place, ..)
+            | Self::Linked(place, _)
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),

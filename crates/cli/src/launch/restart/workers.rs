@@ -413,7 +413,7 @@ fn is_hidden(term: &Term, pid: u32, change: &Change) -> Result<bool, Over> {
     let (names, skipped) = match change {
         Change::Directory(name) | Change::Creation(name) => (vec![name], 1),
         Change::Look(name) | Change::Mode(name) | Change::Removal(name) => (vec![name], 0),
-        Change::Move(from, to) => (vec![from, to], 1),
+        Change::Move(from, to) | Change::Link(from, to) => (vec![from, to], 1),
         _ => return Ok(false),
     };
     let paths = Vec::from_iter(names.into_iter().filter_map(|name| resolve(pid, name)));

@@ -43,7 +43,7 @@ pub const ROWS: &[Row] = rows! {
         __NR_renameat __NR_renameat2 __NR_mkdir __NR_mkdirat __NR_mknod __NR_mknodat __NR_symlink __NR_symlinkat __NR_chmod
         __NR_fchmod __NR_fchmodat __NR_fchmodat2 __NR_utimensat __NR_utime __NR_utimes __NR_futimesat;
     Supported(&[Descriptors]), Judged => __NR_ioctl __NR_chown __NR_fchown __NR_lchown __NR_fchownat;
-    Supported(&[Descriptors]), Irreversible("made a hard link") => __NR_link __NR_linkat;
+    Supported(&[Descriptors]), Undone => __NR_link __NR_linkat;
     Supported(&[Descriptors]), Irreversible("changed a file's extended attributes") => __NR_setxattr __NR_fsetxattr
         __NR_lsetxattr __NR_removexattr __NR_fremovexattr __NR_lremovexattr;
     Supported(&[Completions]), Repeatable => __NR_io_getevents;

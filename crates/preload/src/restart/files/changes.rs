@@ -155,6 +155,10 @@ pub(super) fn change_of(call: SystemCall) -> Option<Change> {
         SYS_renameat | SYS_renameat2 if call.number == SYS_renameat || e as c_uint & RENAME_EXCHANGE == 0 => {
             Some(Change::Move(name(a, 1, false)?, name(c, 3, false)?))
         }
+        SYS_link => Some(Change::Link(name(here, 0, false)?, name(here, 1, false)?)),
+        SYS_linkat => {
+            Some(Change::Link(name(a, 1, e as c_int & AT_SYMLINK_FOLLOW != 0)?, name(c, 3, false)?))
+        }
         SYS_mkdir => name(here, 0, false).map(Change::Directory),
         SYS_mkdirat => name(a, 1, false).map(Change::Directory),
         SYS_mknod => name(here, 0, false).map(Change::Creation),

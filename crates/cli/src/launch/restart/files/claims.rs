@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 
 /// The name that a call makes only if that is free. One with a slash or a dot at its end may fail in other ways.
 pub fn name_claimed_by(pid: u32, change: &Change) -> Option<PathBuf> {
-    let (Change::Creation(name) | Change::Directory(name)) = change else { return None };
+    let (Change::Creation(name) | Change::Directory(name) | Change::Link(_, name)) = change else {
+        return None;
+    };
     super::resolve(pid, name)
         .filter(|_| !name.path.as_encoded_bytes().last().is_some_and(|it| b"/.".contains(it)))
 }

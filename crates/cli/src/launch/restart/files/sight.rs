@@ -32,7 +32,9 @@ fn obstacle_now(pid: u32, change: &Change) -> Option<&'static str> {
         Change::Creation(name) | Change::Directory(name) | Change::Mode(name) | Change::Removal(name) => {
             is_out_of_reach(pid, name)
         }
-        Change::Move(from, to) => is_out_of_reach(pid, from) || is_out_of_reach(pid, to),
+        Change::Move(from, to) | Change::Link(from, to) => {
+            is_out_of_reach(pid, from) || is_out_of_reach(pid, to)
+        }
     };
     if is_hidden {
         Some("changed a file that cannot be reached by its full name")

@@ -94,6 +94,7 @@ impl<'a> Undoing<'a> {
             })
         };
         self.earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
+        self.undo_links(put_back)?;
         self.undo_renames(put_back)?;
         // Only if the disk has no room for both does what the job has added go before the old bytes are back.
         let is_back = match self.bring_back(put_back, |path| !self.is_in_new_directory(path)) {
@@ -140,6 +141,29 @@ impl<'a> Undoing<'a> {
         let (logged, mut seen) =
             (self.duty.records.iter().filter_map(Record::place).map(Place::path), BTreeSet::new());
         logged.filter(|&path| self.was_file(path) && seen.insert(path)).collect()
+    }
+
+    /// Leaves each file that the job has linked one name, since its names may have had different files.
+    fn undo_links(&self, put_back: PutBack) -> Result<(), Failure> {
+        let (mut linked, mut vacated) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for record in &self.duty.records {
+            match record {
+                Record::Linked(_, birth) => linked.entry(birth.inode).or_default().push(*birth),
+                Record::Vacated { place, .. } => _ = vacated.insert(place.path()),
+                _ => {}
+            }
+        }
+        let is_linked = |now: fs::Metadata| {
+            let mut births = linked.get(&now.ino()).into_iter().flatten();
+            now.is_file() && now.nlink() > 1 && births.any(|it| it.may_be(birth_of(&now)))
+        };
+        let may_go = |path: &Path| !linked.is_empty() && (!self.was_file(path) || vacated.contains(path));
+        for path in self.earliest.keys().filter(|it| may_go(it)) {
+            put_back(path, &|path| {
+                if look(path)?.is_some_and(is_linked) { fs::remove_file(path) } else { Ok(()) }
+            })?;
+        }
+        Ok(())
     }
 
     fn undo_renames(&self, put_back: PutBack) -> Result<(), Failure> {

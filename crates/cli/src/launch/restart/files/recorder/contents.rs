@@ -31,7 +31,9 @@ impl Recorder {
 
     fn vacate(&mut self, path: &Path, bytes: Range<u64>) {
         let which = match fs::symlink_metadata(path) {
-            Ok(it) if it.is_file() && it.nlink() > 1 => Some("has hard links"),
+            Ok(it) if it.is_file() && it.nlink() > 1 && !self.once_empty.contains(&birth_of(&it)) => {
+                Some("has hard links")
+            }
             Ok(it) if it.file_type().is_fifo() || it.file_type().is_socket() => Some("is a pipe or socket"),
             _ => None,
         };
@@ -46,6 +48,26 @@ impl Recorder {
             self.records.extend(it.is_file().then(|| Record::Found(place.clone(), foreign::stamp_of(&it))));
             self.records.push(Record::Vacated { place, birth, has_bytes: it.is_file() && it.len() > 0 });
         }
+    }
+
+    /// Old bytes are recorded by name, so only a file that needs no more of those can get a second one.
+    pub(super) fn save_link(&mut self, from: Option<PathBuf>, to: &Path) {
+        let status = from.as_ref().and_then(|it| fs::symlink_metadata(it).ok());
+        let Some(from) = from.filter(|_| {
+            status.is_some_and(|it| self.once_empty.contains(&birth_of(&it))) && names::is_posix(to)
+        }) else {
+            return self.give_up("made a hard link".into());
+        };
+        if fs::symlink_metadata(to).is_ok() && !self.known.contains_key(to) {
+            self.taken = Some(to.into());
+            return;
+        }
+        for path in [&from, to] {
+            self.save(path, 0..0);
+            self.let_grow(path);
+        }
+        self.note_filled(to);
+        self.records.extend(status.map(|it| Record::Linked(self.place_of(to), birth_of(&it))));
     }
 
     pub(super) fn save_move(&mut self, from: &Path, to: &Path) {

@@ -14,7 +14,7 @@ use super::locks::Locks;
 use super::names::{is_posix, place_of, resolve};
 use super::stash::Stashes;
 use super::uncopied::Roll;
-use super::{caches, sight};
+use super::{birth_of, caches, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
 use lockclock_sys::descriptor::passed_on;
@@ -45,6 +45,8 @@ pub struct Recorder {
     known: BTreeMap<PathBuf, Known>,
     /// The inodes of the files that lay under those names.
     inodes: BTreeSet<u64>,
+    /// The files that have been empty and had one name when they were written to. The log lacks none of their old bytes.
+    once_empty: BTreeSet<Birth>,
     /// The files that any machine has renamed [without a copy](super::uncopied).
     pub uncopied: Roll,
     /// The pieces that are in the log for good, under any name. Such a file needs none a second time.
@@ -173,7 +175,9 @@ impl Recorder {
             | Change::Mode(name)
             | Change::Removal(name)
             | Change::Follow(name) => self.note_links(pid, name),
-            Change::Move(from, to) => [from, to].into_iter().for_each(|name| self.note_links(pid, name)),
+            Change::Move(from, to) | Change::Link(from, to) => {
+                [from, to].into_iter().for_each(|name| self.note_links(pid, name))
+            }
             _ => {}
         }
         self.record(worker, pid, change);
@@ -210,6 +214,9 @@ impl Recorder {
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
             // An open file may have been renamed meanwhile.
             if source != path {
+                let status = (bytes.start == 0).then(|| fs::metadata(&source).ok()).flatten();
+                self.once_empty
+                    .extend(status.filter(|it| it.len() == 0 && it.nlink() == 1).map(|it| birth_of(&it)));
                 self.save(&path, 0..0);
             }
             if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
@@ -398,7 +405,7 @@ impl Recorder {
         self.taken = None;
         let changed = match &change {
             Change::Creation(it) | Change::Directory(it) | Change::Mode(it) | Change::Removal(it) => vec![it],
-            Change::Move(from, to) => vec![from, to],
+            Change::Move(from, to) | Change::Link(from, to) => vec![from, to],
             _ => Vec::new(),
         };
         caches::renew(Vec::from_iter(changed.into_iter().filter_map(any)).iter().map(PathBuf::as_path));
@@ -449,6 +456,7 @@ impl Recorder {
                 }
             }),
             Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
+            Change::Link(from, to) => any(&to).iter().for_each(|to| self.save_link(any(&from), to)),
             Change::Move(from, to) => {
                 existing(&from).zip(any(&to)).iter().for_each(|(from, to)| self.save_move(from, to))
             }
