@@ -155,6 +155,17 @@ fn a_section_that_was_saved_in_part_before_the_checkpoint_keeps_its_lock_when_it
 }
 
 #[test]
+fn an_event_loop_is_saved_unless_a_byte_is_on_its_way() {
+    let start = |options, scene| Play::on(stage_of("tests/programs/event_loop.c"), options, scene);
+    for options in [OFTEN, RANK] {
+        start(options, "").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+    }
+    let play = start(OFTEN, "busy");
+    await_words(&play.job, "has a socket open");
+    play.assert_right();
+}
+
+#[test]
 fn a_rank_keeps_its_process_id() {
     Play::start(RANK, "own_id").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
 }

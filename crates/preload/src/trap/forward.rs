@@ -13,13 +13,14 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::Deed;
 use crate::remote::{descriptors, vacancies};
 use crate::services::{output, streams};
-use crate::synchronisation;
+use crate::{restart, synchronisation};
 use libc::c_int;
 use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;
 use std::ffi::CStr;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Makes the call elsewhere, if it is on another thread's descriptor.
 pub fn if_foreign(call: SystemCall) -> Emulated {
@@ -133,17 +134,31 @@ pub fn make_in(worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno
 
 /// No pause comes between `prepare` and the call. Handlers run between the attempts, where they can take interrupts.
 fn make_after(prepare: impl Fn(), worker: WorkerId, call: SystemCall) -> Option<Result<usize, Errno>> {
-    let attempt = || {
+    let attempt = |call: SystemCall, requests| {
         prepare();
         let rpc = Forwarded::pack(call, call.descriptors().collect());
-        runtime::privately(|| Some((rpc.send(worker, signals::is_signalled)?, signals::is_restarted())))
+        let interrupts = || {
+            signals::is_signalled() || yields_to_pauses(call) && restart::REQUESTS.load(Relaxed) != requests
+        };
+        runtime::privately(|| Some((rpc.send(worker, interrupts)?, signals::is_restarted())))
     };
-    loop {
-        let (result, is_restarted) = runtime::holding_handlers(|| runtime::pause::forbidden(attempt))?;
+    let make = |call| loop {
+        let requests = restart::REQUESTS.load(Relaxed);
+        let (result, is_restarted) =
+            runtime::holding_handlers(|| runtime::pause::forbidden(|| attempt(call, requests)))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {
             return Some(result);
         }
+    };
+    if !yields_to_pauses(call) {
+        return make(call);
     }
+    restart::files::outlast_pauses(call, |call| make(call).inspect(|_| runtime::pause::catch_up()))
+}
+
+/// No checkpoint can be taken during an RPC, so a request for a pause ends a wait for an event, and that is made again.
+fn yields_to_pauses(call: SystemCall) -> bool {
+    restart::is_active() && call.awaits_event()
 }
 
 fn raises_on_broken_pipe(call: SystemCall) -> bool {

@@ -1,5 +1,6 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
+use super::event_loops::{End, Interests};
 use super::file_locks::Locks;
 use super::proofs::{KnownCopies, Proof};
 use super::removed::Removed;
@@ -47,6 +48,9 @@ enum Source {
         twin: Option<RawFd>,
     },
     Removed(Removed),
+    Epoll(Interests),
+    /// A socket whose other end is this process's too.
+    Pair(End),
     /// The first of `main`'s descriptors of the job's output, if that is a spool.
     Spool(Spooled),
 }
@@ -81,6 +85,21 @@ fn share_offset(one: RawFd, other: RawFd) -> bool {
     let is_shared =
         seek(borrow(one), SeekFrom::Start(offset + 1)).is_ok() && tell(borrow(other)) == Ok(offset + 1);
     seek(borrow(one), SeekFrom::Start(offset)).is_ok() && is_shared
+}
+
+/// For an epoll set or a socket that can be made again, among the process's `files`.
+fn of_event_loop(number: RawFd, name: &str, status: &Stat, files: &[(RawFd, Stat)]) -> Option<Source> {
+    let is_set = name == "anon_inode:[eventpoll]";
+    // Without the kernel's word, a duplicate would come back as a thing of its own.
+    if !is_set && !FileType::from_raw_mode(status.st_mode).is_socket()
+        || compare(number, getpid(), number).is_none()
+    {
+        return None;
+    } else if is_set {
+        return Interests::capture(number).map(Source::Epoll);
+    }
+    let end = End::capture(borrow(number), status.st_ino)?;
+    files.iter().any(|it| identity(&it.1) == (status.st_dev, end.peer)).then_some(Source::Pair(end))
 }
 
 impl Descriptors {
@@ -124,6 +143,11 @@ impl Descriptors {
                     twin.map(Source::SameAs)
                         .or_else(|| keep().map(Source::Removed))
                         .ok_or(format!("has {name} open"))?
+                }
+                _ if !is_mappings(number)
+                    && let Some(source) = of_event_loop(number, &name, &status, &files) =>
+                {
+                    twin.map_or(source, Source::SameAs)
                 }
                 // Its proof would open and close it, and so drop the lock.
                 (FileType::Directory, _) if locks.has(|it| it.is_posix) && tell(borrow(number)) != Ok(0) => {
@@ -193,7 +217,7 @@ impl Descriptors {
         let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
-        let (mut renumbered, mut copies) = (Vec::new(), Vec::new());
+        let (mut renumbered, mut copies, mut other_ends) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (number, flags, source, _) in &self.0 {
             let file = match source {
                 Source::Inherited(original, flags) => {
@@ -228,6 +252,16 @@ impl Descriptors {
                     renumbered.extend(numbers.map(|then| (inodes::shown((now.st_dev, now.st_ino)), then)));
                     aside(file.as_fd())?
                 }
+                Source::Epoll(_) => aside(Interests::empty_set()?.as_fd())?,
+                Source::Pair(end) => {
+                    if !other_ends.contains_key(&end.inode) {
+                        let (one, other) = End::pair()?;
+                        other_ends
+                            .extend([(end.inode, aside(one.as_fd())?), (end.peer, aside(other.as_fd())?)]);
+                    }
+                    let socket = other_ends.remove(&end.inode).expect("it has been made");
+                    end.shape(socket.as_fd()).map(|()| socket)?
+                }
                 Source::Removed(removed) => {
                     let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
                     aside(removed.restore().map_err(explain)?.as_fd())?
@@ -246,6 +280,7 @@ impl Descriptors {
                     .take_again(*number, given.is_some())
                     .and_then(|()| proof.check(borrow(*number), path, *offset, known))
                     .map_err(|error| complain(format!("{}: {error}", path.to_string_lossy())))?,
+                Source::Epoll(interests) => interests.add_to(borrow(*number))?,
                 Source::SameAs(_) => {}
                 _ => locks.take_again(*number, true)?,
             }

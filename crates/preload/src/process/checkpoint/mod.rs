@@ -248,6 +248,7 @@ fn come_back(
     numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
 }
 pub mod descriptors;
+mod event_loops;
 mod file_locks;
 mod proofs;
 pub mod rank;
