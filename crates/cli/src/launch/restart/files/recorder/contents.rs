@@ -54,7 +54,7 @@ impl Recorder {
     pub(super) fn save_link(&mut self, from: Option<PathBuf>, to: &Path) {
         let status = from.as_ref().and_then(|it| fs::symlink_metadata(it).ok());
         let Some(from) = from.filter(|_| {
-            status.is_some_and(|it| self.once_empty.contains(&birth_of(&it))) && names::is_posix(to)
+            status.as_ref().is_some_and(|it| self.once_empty.contains(&birth_of(it))) && names::is_posix(to)
         }) else {
             return self.give_up("made a hard link".into());
         };
