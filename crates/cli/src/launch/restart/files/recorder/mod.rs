@@ -11,7 +11,7 @@ use contents::PIECE_BYTES;
 
 use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
-use super::names::{is_posix, is_shared, resolve};
+use super::names::{is_posix, place_of, resolve};
 use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{caches, sight};
@@ -79,7 +79,7 @@ pub struct Recorder {
     /// The name that the last change was to make, if something that the log does not know had that.
     taken: Option<PathBuf>,
     looks: looks::Looks,
-    sections: super::sections::Sections,
+    pub sections: super::sections::Sections,
     /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
     unstashed_bytes: u64,
@@ -125,11 +125,11 @@ impl Recorder {
     /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
-        let are_durable = self.stashes.are_durable;
+        let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
         *self =
             Self { looks, sections, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
-        self.stashes.are_durable = are_durable;
+        self.stashes.data = data;
     }
 
     /// Whether the log says when this machine's children have run.
@@ -171,13 +171,13 @@ impl Recorder {
         self.record(worker, pid, change);
     }
 
-    /// The same for a change to one file. A `writer` is to [tell its outcome](Self::note_outcome).
+    /// The same for a change to one file. The `writer` is to [tell its outcome](Self::note_outcome).
     pub fn prepare_burst(
         &mut self,
         worker: WorkerId,
         pid: u32,
         change: Change,
-        writer: Option<Writer>,
+        writer: Writer,
     ) -> Vec<Record> {
         let open = |file: &RawFd| {
             let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
@@ -196,7 +196,7 @@ impl Recorder {
         self.note_change(worker, pid, change);
         if let Some((_, source)) = &file {
             // Other calls may ask for far more than they will write.
-            let is_exact = writer.is_some_and(|it| it.address.is_some());
+            let is_exact = writer.address.is_some();
             self.make_room(source, if is_exact { bytes.end - bytes.start } else { 0 });
         }
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
@@ -204,13 +204,9 @@ impl Recorder {
             if source != path {
                 self.save(&path, 0..0);
             }
-            match (self.known.get(&path).map(|it| it.place.clone()), writer) {
-                (Some(place), Some(writer)) => {
-                    let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
-                    self.records.extend(self.bursts.prepare(self.disks, call));
-                }
-                (Some(place), None) => self.records.extend(self.bursts.prepare_untold(place, &source)),
-                (None, _) => {}
+            if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
+                let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
+                self.records.extend(self.bursts.prepare(self.disks, call));
             }
         }
         self.take_records()
@@ -510,6 +506,6 @@ impl Recorder {
     }
 
     fn place_of(&self, path: &Path) -> Place {
-        Place { disks: (!is_shared(path)).then_some(self.disks), path: path.into() }
+        place_of(path, self.disks)
     }
 }
