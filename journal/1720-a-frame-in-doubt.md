@@ -27,6 +27,10 @@ Two traps come with segments that begin no checkpoint:
 - A checkpoint may be finished in a later segment than it began in. So the log keeps all from the one in which it began. 0.3.1 would remove that, which is why the format is now 15, with the records of 13. Unreleased work has used 14.
 - A crash during the removal of old segments may leave such a segment first. A replay starts at the first that does begin a checkpoint.
 
+A third was found later. A backup of the old segment ends just where the new one goes on, so put over the folder it made a good log. The old segment is cut at its end before any header follows the new one's first frame,
+so one that is longer all the same is from another time. A closing mark would say the same, but needs room and a sync that may fail, where a cut can be made again after any crash.
+The length tells nothing of a folder that an earlier release left between a segment's creation and its next write. The other folders then show the mixture.
+
 ## The simulator
 
 A failed sync now leaves bytes that can be read, and that the next power cut takes. With the old behaviour planted, the first seed to fail was 608. Before every third run all segments get the header of format 13, so faults strike migrations too.

@@ -70,6 +70,20 @@ fn one_of_the_old_folders_may_be_missing() {
     }
 }
 
+#[test]
+fn a_backup_from_before_the_upgrade_that_is_put_over_the_folders_is_not_passed_over() {
+    if installed(&["xz"]) {
+        let bank = Bank::new();
+        for name in ["format-11", "format-13"] {
+            unpack(&bank, name);
+            bank.run("--resume --ranks 4", "work 10").success();
+            bank.shell("tar -xJf old.tar.xz");
+            let complaint = bank.run("--resume --ranks 2", "show").failure();
+            assert!(complaint.contains("damaged on machines 0, 1 and 2"), "{complaint}");
+        }
+    }
+}
+
 /// `strace` kills node 1 as it begins a system call on its folder, and then all are killed. The simulator cuts the power at such moments.
 #[test]
 fn a_kill_at_any_step_of_the_migration_spoils_nothing() {

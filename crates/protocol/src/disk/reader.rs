@@ -50,17 +50,21 @@ impl Flaw {
 }
 
 /// How a log that has been read can go on.
-pub enum Tail {
-    /// In its last segment, once what follows the end has been cut off.
-    Ragged,
-    /// In a new segment. These records follow the end, but may not be on the disk.
-    Closed(Vec<Record>),
+pub struct Tail {
+    /// The end of the segment before the last, if that may not yet have been cut there.
+    pub uncut: Option<Position>,
+    /// If it must go on in a new segment: the records that follow its end, but may not be on the disk.
+    pub carried: Option<Vec<Record>>,
 }
 
 struct Segment {
     number: u64,
     /// The file's length, or where the next segment says that it ends.
     end: u64,
+    /// Whether the file has nothing after that.
+    is_cut: bool,
+    /// The end of its first frame, if that begins no checkpoint.
+    after_carried: Option<Position>,
     format: u32,
     decode: Decoder,
 }
@@ -121,6 +125,7 @@ impl<F: Folder> Reader<'_, F> {
             return Err(Corruption::Mixed(pair[0].0, pair[1].0));
         }
         let segments = self.segments(&files, false)?;
+        let uncut = self.uncut(&segments)?;
         let last_frame = self.scan(&segments, |frame| {
             for (index, (record, size)) in frame.records.iter().enumerate() {
                 image.replay(record).map_err(|how| Flaw::OutOfOrder(how).at(frame.at))?;
@@ -136,11 +141,26 @@ impl<F: Folder> Reader<'_, F> {
         let is_synced =
             frame.at.offset == SEGMENT_HEADER as u64 || self.frame_header(frame.end(), segment.end)?.is_ok();
         planted::bug!(PageCacheTrusted => let is_synced = true);
-        Ok(Some(match (is_synced, segment.format) {
-            (true, FORMAT) => (image, frame.end(), Tail::Ragged),
-            (true, _) => (image, frame.end(), Tail::Closed(Vec::new())),
-            (false, _) => (image, frame.at, Tail::Closed(frame.records.into_iter().map(|it| it.0).collect())),
-        }))
+        let (end, carried) = match (is_synced, segment.format) {
+            (true, FORMAT) => (frame.end(), None),
+            (true, _) => (frame.end(), Some(Vec::new())),
+            (false, _) => (frame.at, Some(frame.records.into_iter().map(|it| it.0).collect())),
+        };
+        Ok(Some((image, end, Tail { uncut, carried })))
+    }
+
+    /// The cut that a crash may have kept from being made. Any other that is missing has been undone by a backup.
+    fn uncut(&mut self, segments: &[Segment]) -> Result<Option<Position>, Corruption> {
+        for (index, (old, new)) in segments.iter().zip(segments.iter().skip(1)).enumerate() {
+            let Some(after_carried) = new.after_carried else { continue };
+            if index + 2 == segments.len() && self.frame_header(after_carried, new.end)?.is_err() {
+                return Ok(Some(Position { segment: old.number, offset: old.end }));
+            }
+            if !old.is_cut {
+                return Err(Corruption::Mixed(old.number, new.number));
+            }
+        }
+        Ok(None)
     }
 
     /// The segments from the earliest checkpoint that the last of `files` goes back to, or from the `latest`.
@@ -149,16 +169,19 @@ impl<F: Folder> Reader<'_, F> {
         for &(number, length) in files.iter().rev() {
             let SegmentHeader { format, follows } = self.segment_header(number, length)?;
             let decode = decoder(format).ok_or(Corruption::Version(format))?;
-            let segment = Segment { number, end: end.unwrap_or(length), format, decode };
+            let is_cut = end.is_none_or(|end| end == length);
+            let mut segment =
+                Segment { number, end: end.unwrap_or(length), is_cut, after_carried: None, format, decode };
             if length < segment.end {
                 return Err(Flaw::CutShort.at(Position { segment: number, offset: length }));
             }
             let start = segment.first_frame();
             let first = self.frame(&segment, start)?.map_err(|flaw| flaw.at(start))?;
-            segments.push(segment);
-            if first.records[0].0.begins_checkpoint() {
-                needed = segments.len();
+            match first.records[0].0.begins_checkpoint() {
+                true => needed = segments.len() + 1,
+                false => segment.after_carried = Some(first.end()),
             }
+            segments.push(segment);
             if follows == 0 || latest && needed > 0 {
                 break;
             }

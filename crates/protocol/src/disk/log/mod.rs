@@ -9,6 +9,9 @@
 //! never writes them. It may also have been confirmed, so it must be neither dropped nor overwritten. The log then goes
 //! on in a new segment, which begins with that frame's records, and names the frame's start as the end of the old one.
 //! A log of an earlier format goes on in a new segment too, and nothing of it is rewritten.
+//!
+//! The old segment is then cut at its end, before any header follows the new one's first frame. So one that is longer
+//! all the same has come from a backup.
 
 use super::audit::Audit;
 use super::frame::{FORMAT, FRAME_HEADER, FrameHeader, Position, SEGMENT_HEADER, SegmentHeader};
@@ -129,7 +132,10 @@ impl<F: Folder> Log<F> {
             return Ok(());
         }
         let (Position { segment, offset }, tail) = (self.end, self.tail.take());
-        if let Some(Tail::Closed(doubtful)) = tail {
+        if let Some(Tail { uncut: Some(end), .. }) = tail {
+            self.folder.truncate(end.segment, end.offset)?;
+        }
+        if let Some(Tail { carried: Some(doubtful), .. }) = tail {
             let again = doubtful.iter().fold(Vec::new(), |bytes, record| record.encode(bytes));
             self.begin_segment(offset, &[&again[..], records].concat())?;
             self.folder.truncate(segment, offset)?;

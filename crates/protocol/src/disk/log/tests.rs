@@ -71,6 +71,22 @@ fn a_backup_that_is_unpacked_over_later_files_is_not_passed_over() {
 }
 
 #[test]
+fn nor_is_one_that_ends_just_where_a_later_segment_goes_on() {
+    let backup = unmarked(resumed(Files::new(), &[BLANK, Record::Progress(7)]));
+    let restored = |files: Files| Files::from_iter(files.into_iter().chain(backup.clone()));
+    let attempted = resumed(backup.clone(), &[Record::Attempt]);
+    // This is also what a crash leaves, just after the new segment has appeared.
+    let crashed = restored(unmarked(attempted.clone()));
+    assert_eq!(progress(&crashed), Ok(7));
+    let in_doubt_again = unmarked(resumed(crashed.clone(), &[Record::Attempt]));
+    for files in [backup.clone(), attempted, crashed, in_doubt_again] {
+        let later = resumed(files, &[Record::Attempt]);
+        assert_eq!(progress(&later), Ok(7));
+        assert!(matches!(Log::new(restored(later), 0).load(), Err(Corruption::Mixed(1, 2))));
+    }
+}
+
+#[test]
 fn a_frame_that_may_not_be_on_the_disk_is_kept_but_not_built_on() {
     let start = resumed(Files::new(), &[BLANK])[&1].len();
     let files = unmarked(resumed(Files::new(), &[BLANK, Record::Progress(7)]));

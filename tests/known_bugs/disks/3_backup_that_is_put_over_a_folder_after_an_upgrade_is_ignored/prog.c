@@ -1,1 +1,0 @@
-../../../programs/bank.c
