@@ -26,7 +26,7 @@ const CHECKPOINTS_SHARE: u64 = 4;
 /// The job ends when less than one part in this many is free, but not while so many bytes are.
 const FATAL_SHARE: u64 = 32;
 const FATAL_BYTES: u64 = 512 << 20;
-/// With `continue` it ends only if it may have at least one part in this many of what is used there.
+/// With `continue` or `restart` it ends only if it may have at least one part in this many of what is used there.
 const BLAMED_SHARE: u64 = 2;
 const GROUPS: &str = "/sys/fs/cgroup";
 
@@ -36,8 +36,11 @@ pub struct Gauge {
     /// How many times the job keeps what its program has written, in its nodes and in its wardens.
     copies: u8,
     checkpoint_copies: u8,
-    /// Where the image is, if the job outlives its workers.
-    homed_image: Option<PathBuf>,
+    /// Where a node's image is.
+    image: PathBuf,
+    outlives_workers: bool,
+    /// How many nodes share a warden.
+    nodes_per_host: u64,
     /// How many nodes share this machine, if the job can go on without it.
     expendable: Option<u64>,
     /// The control groups around this process that have a limit, each with that limit.
@@ -59,7 +62,9 @@ impl Gauge {
             keep_free: None,
             copies: 1,
             checkpoint_copies: 0,
-            homed_image: None,
+            image: PathBuf::new(),
+            outlives_workers: false,
+            nodes_per_host: 1,
             expendable: None,
             groups,
             due: Time(0),
@@ -70,11 +75,19 @@ impl Gauge {
     pub fn of_node(plan: &Plan, image: &Path) -> Self {
         let Plan { keep_free, checkpoint_copies, .. } = *plan;
         let copies = if plan.job.runs_ahead() { 1 } else { plan.job.copies };
-        let homed_image = plan.job.outlives_workers().then(|| image.into());
         let is_posed = plan.addresses.iter().all(|it| it.ip().is_loopback());
         let sharing = if is_posed { plan.job.slots() } else { plan.job.nodes_per_host };
-        let expendable = (plan.job.on_failure() == OnFailure::Continue).then_some(sharing.into());
-        Self { keep_free, copies, checkpoint_copies, homed_image, expendable, ..Self::of_warden() }
+        let goes_on = plan.job.on_failure() == OnFailure::Continue || checkpoint_copies > 0;
+        Self {
+            keep_free,
+            copies,
+            checkpoint_copies,
+            image: image.into(),
+            outlives_workers: plan.job.outlives_workers(),
+            nodes_per_host: plan.job.nodes_per_host.into(),
+            expendable: goes_on.then_some(sharing.into()),
+            ..Self::of_warden()
+        }
     }
 
     /// What is lacking, if it is time to look again.
@@ -97,11 +110,11 @@ impl Gauge {
 
     /// Whether others have filled a machine that the job can do without. If the kernel then kills something, the job goes on.
     fn is_blameless(&self, used: u64) -> bool {
-        let Some((nodes, image)) = self.expendable.zip(self.homed_image.as_ref()) else { return false };
-        let Ok(image) = std::fs::metadata(image) else { return false };
+        let (Some(nodes), Ok(image)) = (self.expendable, self.image.metadata()) else { return false };
         let workers = children().into_iter().map(|child| child.as_raw_pid().cast_unsigned());
         let heaps: u64 = workers.chain([std::process::id()]).filter_map(heap_of).sum();
-        nodes * (image.blocks() * 512 + heaps) < used / BLAMED_SHARE
+        let checkpoints = heap_of(parent_id()).filter(|_| self.checkpoint_copies > 0).unwrap_or(0);
+        nodes * (image.blocks() * 512 + heaps + checkpoints / self.nodes_per_host) < used / BLAMED_SHARE
     }
 
     /// The bytes that can be had beyond what is to stay free.
@@ -124,7 +137,7 @@ impl Gauge {
     /// Where a job outlives its workers, a publication makes a frame on the heap for each page that was written, and some
     /// go to homes there too. Its worker cannot give up any page meanwhile, so there must be room for that beforehand.
     fn owed_to_frames(&self) -> Option<u64> {
-        let image = std::fs::metadata(self.homed_image.as_ref()?).ok()?.blocks() * 512;
+        let image = self.outlives_workers.then(|| self.image.metadata())?.ok()?.blocks() * 512;
         Some((2 * image).saturating_sub(heap_of(std::process::id())?))
     }
 
@@ -169,8 +182,7 @@ mod tests {
 
     #[test]
     fn a_job_that_can_do_without_a_machine_is_not_blamed_for_its_neighbours() {
-        let gauge =
-            |expendable| Gauge { homed_image: Some("/dev/null".into()), expendable, ..Gauge::of_warden() };
+        let gauge = |expendable| Gauge { image: "/dev/null".into(), expendable, ..Gauge::of_warden() };
         assert!(gauge(Some(1)).is_blameless(1 << 40));
         assert!(!gauge(Some(1)).is_blameless(1 << 10) && !gauge(None).is_blameless(1 << 40));
     }

@@ -415,21 +415,37 @@ fn so_does_the_programs_own_failure() {
     job.assert_resumes("");
 }
 
-/// The job has a mount namespace of its own, in which `/proc/meminfo` is a file of the test's.
-#[test]
-fn so_does_a_stop_for_lack_of_memory() {
+/// A job whose machines, after a checkpoint, seem to have so many kilobytes, and almost none of them free.
+///
+/// It has a mount namespace of its own, in which `/proc/meminfo` is a file of the test's.
+fn short_of_memory(size: u64) -> (Stoppable, Running) {
     let job = Stoppable::new("20");
-    let meminfo = |free: u64| format!("MemTotal: 16777216 kB\nMemAvailable: {free:12} kB\n");
-    fs::write(job.sandbox.path("meminfo"), meminfo(15_000_000)).unwrap();
+    let meminfo = |size: u64, free: u64| format!("MemTotal: {size:12} kB\nMemAvailable: {free:12} kB\n");
+    fs::write(job.sandbox.path("meminfo"), meminfo(16 << 20, 15_000_000)).unwrap();
     let script = format!("mount --bind ../meminfo /proc/meminfo && exec {}", job.command(CHECKPOINTS));
     let running =
         job.sandbox.shell(&format!("cd cluster; exec unshare -cm --keep-caps sh -c '{script}' > output"));
     job.await_rest(&running);
     job.await_checkpoint();
     let file = fs::File::options().write(true).open(job.sandbox.path("meminfo")).unwrap();
-    file.write_all_at(meminfo(100).as_bytes(), 0).unwrap();
+    file.write_all_at(meminfo(size, 100).as_bytes(), 0).unwrap();
+    (job, running)
+}
+
+#[test]
+fn so_does_a_stop_for_lack_of_memory() {
+    let (job, running) = short_of_memory(4096);
     assert!(running.finish().failure().contains("out of memory"));
     job.assert_resumes("--nodes 5");
+}
+
+#[test]
+fn memory_that_other_programs_have_taken_stops_no_job() {
+    let (job, running) = short_of_memory(16 << 20);
+    eventually("the shortage to be seen", || running.stderr().contains("memory").then_some(()));
+    job.shell("touch go");
+    running.finish().success();
+    job.shell("diff -r native cluster");
 }
 
 #[test]

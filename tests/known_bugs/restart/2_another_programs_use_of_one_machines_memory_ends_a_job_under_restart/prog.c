@@ -1,1 +1,0 @@
-../../../harness/short_of_threads.c
