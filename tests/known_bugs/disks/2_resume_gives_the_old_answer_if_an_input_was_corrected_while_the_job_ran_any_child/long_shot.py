@@ -1,0 +1,1 @@
+../../../harness/long_shot.py

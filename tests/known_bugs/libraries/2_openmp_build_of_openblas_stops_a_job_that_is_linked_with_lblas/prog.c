@@ -1,0 +1,1 @@
+../../../programs/libraries/product.c
