@@ -121,17 +121,16 @@ fn a_thread_that_jumps_into_a_library_that_it_has_not_loaded_can_be_profiled() {
 #[test]
 fn the_build_of_openblas_for_openmp_runs_in_its_caller() {
     const FOLDER: &str = "/usr/lib/x86_64-linux-gnu/openblas-openmp";
-    let library = format!("{FOLDER}/libopenblas.so.0");
-    if !installed(&[&library]) {
-        return;
+    let libraries = ["libopenblas.so.0", "libblas.so.3"].map(|name| format!("{FOLDER}/{name}"));
+    for library in libraries.into_iter().filter(|library| installed(&[library])) {
+        let sandbox = Sandbox::new();
+        sandbox.compile(
+            "tests/programs/libraries/product.c",
+            &["-fopenmp", &library, &format!("-Wl,-rpath,{FOLDER}")],
+        );
+        let job = sandbox.shell("OMP_NUM_THREADS=3 ./lockclock run -- ./product");
+        assert_eq!(job.finish().success(), "RIGHT product\n");
     }
-    let sandbox = Sandbox::new();
-    sandbox.compile(
-        "tests/programs/libraries/product.c",
-        &["-fopenmp", &library, &format!("-Wl,-rpath,{FOLDER}")],
-    );
-    let job = sandbox.shell("OMP_NUM_THREADS=3 ./lockclock run -- ./product");
-    assert_eq!(job.finish().success(), "RIGHT product\n");
 }
 
 #[test]

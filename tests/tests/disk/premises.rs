@@ -67,14 +67,21 @@ fn a_backup_is_not_resumed_with_a_file_that_has_since_been_changed_in_place() {
     job.assert_resumes("");
 }
 
-/// A job of the script, after `setup`, that has been stopped.
 fn stopped_script(script: &str, setup: &str, variables: &str) -> Sandbox {
+    stopped_after(script, setup, variables, "true")
+}
+
+/// A job of the script that has begun after `setup`, and has been stopped after `change`.
+fn stopped_after(script: &str, setup: &str, variables: &str, change: &str) -> Sandbox {
     let sandbox = Sandbox::new();
     let files = format!("cat > shot.py <<'END'\n{script}\nEND\necho VELOCITY = 1500 > model.py; {setup}");
     sandbox.shell(&files).finish().success();
     let job = start(&sandbox, variables, "");
     job.eventually("the program to rest", || job.stderr().contains("resting").then_some(()));
-    stop(job, 1);
+    sandbox.shell(change).finish().success();
+    signal(job.pid(), Signal::TERM);
+    let finished = job.finish();
+    assert_eq!(finished.status.code(), Some(143), "{finished:?}");
     sandbox.shell("touch go").finish().success();
     sandbox
 }
@@ -144,4 +151,32 @@ fn no_output_comes_twice_though_the_first_machines_folder_is_lost() {
     // A file's length would tell how much has been shown.
     job.shell(&format!("cd cluster; {} | cat >> output", job.command("--resume")));
     job.shell("diff -r native cluster");
+}
+
+#[test]
+fn a_users_change_while_the_job_ran_is_not_put_down_to_an_earlier_child() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    // The socket puts checkpoints off until the change has been made.
+    let child = "import socket\nwith socket.create_server(('127.0.0.1', 0)):\n    os.system('true')\n    os.write(2, b'resting')\n    \
+                 while not os.path.exists('changed'): time.sleep(0.02)\nos.write(2";
+    for change in ["echo 50 > old", "ln -sf new depth"] {
+        let (script, setup) =
+            (SCRIPT.replace("os.write(2", child), "echo 40 > old; echo 50 > new; ln -s old depth");
+        let sandbox = stopped_after(&script, setup, "SHOT=1", &format!("{change}; touch changed"));
+        let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
+        assert!(said.contains("has changed since the program read it"), "{said}");
+    }
+}
+
+#[test]
+fn the_job_itself_may_have_turned_a_link_on_the_way_to_an_input() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let script = SCRIPT.replace("os.write(2", "os.remove('now'); os.symlink('b', 'now')\nos.write(2");
+    let setup = "mkdir a b; echo 40 > a/it; echo 50 > b/it; ln -s a now; ln -s now/it depth";
+    let sandbox = stopped_script(&script, setup, "SHOT=1");
+    assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
 }

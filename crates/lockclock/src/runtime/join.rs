@@ -25,6 +25,7 @@ fn join() -> Runtime {
         let program = std::env::args_os().next().unwrap_or_else(|| "PROGRAM".into());
         fatal(format_args!("start this program with `lockclock run --ranks N -- {}`", program.display()));
     };
+    address_space::lift_limits();
     set_up(&description).unwrap_or_else(|error| {
         let obstacle = (error.kind() == io::ErrorKind::OutOfMemory).then(address_space::obstacle);
         fatal(format_args!("cannot join the job: {error}{}", obstacle.unwrap_or_default()))

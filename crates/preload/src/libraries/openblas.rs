@@ -26,7 +26,8 @@ pub fn keep_to_one_thread(library: &Object) {
     extern "C" fn one() -> c_int {
         1
     }
-    if is_openblas(library.file_name(), library) {
+    // Debian's `libblas` has its own copy of the functions that ask.
+    if library.names().any(|(name, _)| name == c"blas_cpu_number") {
         // SAFETY: that has the same type.
         unsafe {
             library.rebind(|name| (name == c"omp_get_max_threads").then_some((one as *const ()).addr()))

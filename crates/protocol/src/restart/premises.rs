@@ -7,7 +7,6 @@ use super::{Place, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::time::SystemTime;
 
 /// Those of one checkpoint, or one member's part of them.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -16,8 +15,6 @@ pub struct Premises {
     pub sources: BTreeMap<Place, Version>,
     /// Where each name among its arguments has led on its first machine.
     pub targets: BTreeMap<OsString, OsString>,
-    /// When they were noted there.
-    pub time: Option<SystemTime>,
     /// A hash of the value of each variable that its first machine's command had.
     pub variables: BTreeMap<OsString, [u8; 32]>,
 }
@@ -26,7 +23,6 @@ impl Premises {
     /// Adds another member's part. Of two versions of a file, the later counts.
     pub fn add(&mut self, other: Self) {
         other.sources.into_iter().for_each(|(place, version)| self.add_source(place, version));
-        self.time = self.time.or(other.time);
         self.targets.extend(other.targets);
         self.variables.extend(other.variables);
     }

@@ -614,8 +614,12 @@ impl Host for Machine {
         if durable {
             let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
             files::written::add_versions(&mut report.files, &heritage.manifest.files);
+            let children = term.with(|state| state.run.workers.children.clone())?;
+            let children = &mut children.lock().expect("a panic aborts");
             report.premises =
-                files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
+                files::premises::gather(term, &term.warden.setting, &heritage, children, |place| {
+                    is_own(&place)
+                });
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What a warden knows of its machine's processes and connections in one incarnation. The next begins with none of it.
 
+use super::files::arguments::ChildrensWork;
 use super::files::{Recorder, Watch};
 use super::lineage::Lineage;
 use crate::launch::event::Event;
@@ -127,6 +128,7 @@ pub struct WorkerState {
     pub past: Past,
     pub watch: Arc<Mutex<Watch>>,
     pub lineage: Lineage,
+    pub children: Arc<Mutex<ChildrensWork>>,
 }
 
 impl Worker {

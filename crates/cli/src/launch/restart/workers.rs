@@ -1,5 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
+use super::files::arguments::ChildrensWork;
 use super::files::{Recorder, claims, inodes, looks, own, resolve};
 use super::logging::record;
 use super::network::ACCEPT_GAP;
@@ -141,6 +142,15 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
             FromWorker::Change(change) => {
+                if matches!(change, Change::Spawn | Change::Reaped) && term.warden.folder.is_some() {
+                    let children = term.with(|state| state.run.workers.children.clone())?;
+                    let note = if matches!(change, Change::Spawn) {
+                        ChildrensWork::begin
+                    } else {
+                        ChildrensWork::end
+                    };
+                    note(&mut children.lock().expect("a panic aborts"), pid, &term.warden.setting);
+                }
                 if matches!(change, Change::Spawn | Change::Reaped) && term.incarnation.number > 0 {
                     let watch = term.with(|state| state.run.workers.watch.clone())?;
                     watch.lock().expect("a panic aborts").renew(term.incarnation.origin);

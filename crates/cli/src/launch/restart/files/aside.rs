@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// By so much a file's time may differ from a warden's clock.
-pub(super) const CLOCK_MARGIN: Duration = Duration::from_millis(50);
+const CLOCK_MARGIN: Duration = Duration::from_millis(50);
 /// Each thing that is set aside has a numbered folder, with the thing itself and a link to where it was.
 const THING: &str = "saved";
 const ORIGIN: &str = "from";

@@ -4,6 +4,7 @@
 //! To go back, a `survey` gives each file to one machine, which makes its `checks` and only then does the `undoing`.
 
 mod appends;
+pub mod arguments;
 mod aside;
 pub mod caches;
 mod checks;

@@ -4,9 +4,10 @@
 //! one of its scripts has its name anywhere, unless it describes the session or the machine.
 
 use super::TRUST_VARIABLE;
-use super::aside::CLOCK_MARGIN;
+use super::arguments::{ChildrensWork, Targets, targets};
+use super::links::links_of;
 use super::own::Own;
-use super::versions::{SMALL_BYTES, begins_with, is_untouched, stamp_of, version_of};
+use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
 use crate::launch::nodes::environment;
 use crate::launch::setting::Setting;
 use lockclock_node::program::find_program_on;
@@ -16,7 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 use std::{fs, io, iter, path};
 
 /// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
@@ -34,20 +34,30 @@ pub fn gather(
     term: &impl Driver,
     setting: &Setting,
     Heritage { manifest, undo }: &Heritage,
+    children: &mut ChildrensWork,
     answers_for: impl Fn(&Place) -> bool,
 ) -> Premises {
-    let (earlier, mut premises) = (&manifest.premises, Premises::default());
+    let (earlier, mut premises, now) = (&manifest.premises, Premises::default(), targets(setting));
+    let childrens = children.among(&now, setting);
     if setting.variable(TRUST_VARIABLE).is_none() {
+        let is_childs = |place: &Place| childrens.values().any(|it| it.path == place.path());
         premises.sources = earlier.sources.clone();
-        premises.sources.retain(|place, _| answers_for(place));
-        add_sources(&mut premises, readings(undo.outstanding()), setting);
-        if undo.records().any(|it| matches!(it, Record::Spawned(..) | Record::Irreversible(_))) {
-            renew(&mut premises, earlier.time);
+        premises.sources.retain(|place, _| answers_for(place) || is_childs(place));
+        add_sources(&mut premises, readings(undo.outstanding()), &now);
+        for (place, version) in premises.sources.iter_mut().filter(|it| is_childs(it.0)) {
+            *version = version_of(place.path()).unwrap_or(*version);
         }
     }
     if term.place() == 0 {
-        premises.time = Some(SystemTime::now());
-        premises.targets = targets(setting);
+        let own = Own::of(undo);
+        let read = BTreeMap::from_iter(readings(undo.outstanding()).map(|it| (it.place.path(), &it.target)));
+        for (name, target) in now {
+            let is_others = || !childrens.contains_key(&name) && !has_turned(&own, &name);
+            let read = path::absolute(&name).ok().and_then(|it| read.get(&*it).copied());
+let old = read.or(earlier.targets.get(name.as_os_str())).filter(|&it| *it != target.path && is_others());
+            let target = old.cloned().unwrap_or(target.path.into());
+            premises.targets.insert(name.into(), target);
+        }
         premises.variables = variables(setting);
     }
     premises
@@ -77,29 +87,19 @@ fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
     all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
 }
 
-fn targets(setting: &Setting) -> BTreeMap<OsString, OsString> {
-    let names = super::paths_in(setting.program[1..].iter().cloned()).into_iter();
-    names.filter_map(|name| Some((name.clone().into(), fs::canonicalize(name).ok()?.into()))).collect()
+/// Whether the job itself may have made a name lead elsewhere.
+fn has_turned(own: &Own, name: &Path) -> bool {
+    let Ok(name) = path::absolute(name) else { return false };
+    own.has_logged(&name) || links_of(&name).iter().any(|(link, _)| own.has_logged(link.as_ref()))
 }
 
-/// The job has made changes that are not in its log `since` the last checkpoint, as by a child. So an input that has changed
-/// meanwhile is taken as it is now.
-fn renew(premises: &mut Premises, since: Option<SystemTime>) {
-    for (place, version) in premises.sources.iter_mut().filter(|it| !is_own_module(it.0.path())) {
-        if fs::metadata(place.path())
-            .is_ok_and(|it| Some(stamp_of(&it).1 + CLOCK_MARGIN) > since && !is_untouched(&it, version))
-        {
-            *version = version_of(place.path()).unwrap_or(*version);
-        }
-    }
-}
-
-fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, setting: &Setting) {
-    let named = BTreeSet::from_iter(targets(setting).into_values().map(PathBuf::from));
+fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, named: &Targets) {
+    let names = named.keys().flat_map(path::absolute);
+    let named = BTreeSet::from_iter(names.chain(named.values().map(|it| it.path.clone())));
     for Reading { place, target, version, .. } in readings {
         let at = |path: &Path| Place { disks: place.disks, path: path.into() };
         let target = Path::new(target);
-        if named.contains(target) || is_own_module(target) {
+        if named.contains(target) || named.contains(place.path()) || is_own_module(target) {
             premises.add_source(at(target), *version);
         } else if let Some(module) = module_of(target).filter(|it| is_own_module(it))
             && let Some(version) = version_of(&module)
@@ -124,11 +124,10 @@ fn module_of(cached: &Path) -> Option<PathBuf> {
     Some(folder.join(cached.file_prefix()?).with_extension("py"))
 }
 
-fn differs(own: &Own, path: &Path, then: &Version) -> io::Result<bool> {
+fn differs(path: &Path, then: &Version) -> io::Result<bool> {
     let status = fs::metadata(path)?;
     Ok(status.is_file()
         && !is_untouched(&status, then)
-        && !own.has_file(&status)
         && (status.len() != then.length || begins_with(path, then)? == Some(false)))
 }
 
@@ -140,12 +139,12 @@ fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Pe
     for (place, version) in &manifest.premises.sources {
         let is_others = |disks| disks != me.disks && members.iter().any(|it| it.disks == disks);
         let is_excused =
-            place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_name(place.path());
+            place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_logged(place.path());
         let arguments = manifest.premises.targets.iter().filter(|it| *it.1 == place.path);
-        let links = arguments.flat_map(|it| path::absolute(it.0)).filter(|it| !own.has_name(it));
+        let links = arguments.map(|it| PathBuf::from(it.0)).filter(|it| !has_turned(&own, it));
         let mut names = iter::once(place.path().to_owned()).chain(links);
         // One that is gone or closed, as a staged input may be, asks no other question.
-        if !is_excused && let Some(name) = names.find(|it| differs(&own, it, version).unwrap_or(false)) {
+        if !is_excused && let Some(name) = names.find(|it| differs(it, version).unwrap_or(false)) {
             return Err(format!(
                 "{} has changed since the program read it, and the job would go on with the old one; put that back, or \
                  remove --data to start anew, or set {TRUST_VARIABLE}=1",
