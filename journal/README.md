@@ -360,3 +360,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [One table of system calls](1382-one-table-of-system-calls.md)
 - [Tokens for files](1730-tokens-for-files.md)
 - [One deed for each call](1731-one-deed-for-each-call.md)
+- [Ranks get `release` by default](1820-release-for-ranks.md)
+- [A rank's thread that waits makes way](1821-a-wait-makes-way.md)

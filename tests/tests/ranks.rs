@@ -4,6 +4,8 @@
 mod beside_sections;
 #[path = "ranks/unwatched.rs"]
 mod unwatched;
+#[path = "ranks/waiting_threads.rs"]
+mod waiting_threads;
 
 use lockclock_tests::{Finished, Running, Sandbox, installed, repository};
 

@@ -151,6 +151,8 @@ pub fn launch(bench: &BenchOptions, mut run: RunOptions) -> anyhow::Result<u8> {
     let needed = settings.shared_bytes(workers);
     ensure!(needed <= run.memory, "this benchmark needs --memory {}G", needed.div_ceil(1 << 30));
     run.ranks = Some(workers);
+    // In the workloads each mutex guards only its own data.
+    run.consistency.get_or_insert(crate::options::Consistency::Auto);
     run.name.get_or_insert_with(|| "bench".into());
 
     let binary = std::env::current_exe().context("cannot find this command's own file")?;

@@ -52,7 +52,7 @@ pub struct RunOptions {
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
     pub ranks: Option<u32>,
-    /// What an unlock passes on to the mutex's next holder [default: release; auto with --ranks]
+    /// What an unlock passes on to the mutex's next holder [default: release; auto for bench]
     #[arg(long, value_enum, overrides_with = "consistency")]
     pub consistency: Option<Consistency>,
     /// This executable, library or Python package hands nothing between threads by atomic loads and stores;
@@ -223,12 +223,11 @@ impl RunOptions {
         Ok(Regime::OutliveWorkers(on_failure))
     }
 
-    /// A program that was written for one machine relies on all that POSIX promises. Ranks were written for this memory model.
+    /// Anything less than POSIX's rule can lose a race-free program's stores, so the user must ask for it.
     fn consistency(&self) -> job::Consistency {
         match self.consistency {
             Some(Consistency::Entry) => job::Consistency::Entry,
             Some(Consistency::Auto) => job::Consistency::Auto,
-            None if self.ranks.is_some() => job::Consistency::Auto,
             Some(Consistency::Release) | None => job::Consistency::Release,
         }
     }

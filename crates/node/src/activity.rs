@@ -82,11 +82,11 @@ impl Activity {
                 }
                 Wait::Save(lock)
             }
-            Request::Enqueue(cond) => {
+            Request::Enqueue(cond, _) => {
                 self.queue = Some(cond);
                 Wait::Answer
             }
-            Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
+            Request::Sleep(_) => self.queue.map_or(Wait::Answer, Wait::Signal),
             Request::Fetch { .. }
             | Request::Sift(..)
             | Request::Rewrite { .. }

@@ -24,7 +24,9 @@ pub mod types;
 pub mod wire;
 pub mod worker;
 
-pub use types::ids::{CondId, Epoch, LockId, Machine, NodeId, STACK_AREAS, ShardId, Slot, Time, WorkerId};
+pub use types::ids::{
+    CondId, Epoch, LockId, Machine, NodeId, STACK_AREAS, ShardId, Slot, Time, WaitId, WorkerId,
+};
 pub use types::limits::Limits;
 pub use types::{call, job};
 pub use wire::request;

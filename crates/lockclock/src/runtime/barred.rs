@@ -36,6 +36,15 @@ pub unsafe fn is_barred(lock: LockId) -> bool {
     may_be && unsafe { first_word(lock).read_unaligned() } == MARK
 }
 
+/// Leaves the mark in a lock. Nobody looks for it before a [`Question::Orphan`].
+///
+/// # Safety
+/// As for [`is_barred`].
+pub unsafe fn mark(lock: LockId) {
+    // SAFETY: the caller's promise.
+    unsafe { first_word(lock).write_unaligned(MARK) };
+}
+
 /// Makes a barred lock an ordinary one, which begins with `word`. False if it was one already.
 ///
 /// # Safety
@@ -67,7 +76,7 @@ pub(super) fn bar_open_sections() {
         let inner = LockId(Address(lock.0.0 + 2));
         call(Call::Lock(inner));
         // SAFETY: it was given to `is_barred`, and is still held.
-        unsafe { first_word(lock).write_unaligned(MARK) };
+        unsafe { mark(lock) };
         call(Call::UnlockOwn(inner));
     }
     if !locks.is_empty() {

@@ -5,7 +5,7 @@ use super::inside::putting_off;
 use super::marks::Origin;
 use super::space::FRONTIER;
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{handlers, ordering, pause, signals, site, turns};
+use super::{cancellation, census, handlers, ordering, pause, signals, site, turns};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -20,6 +20,10 @@ const REACH_TIME: Duration = Duration::from_secs(1);
 const LATENESS: Duration = Duration::from_millis(10);
 /// A deadline may be too far off to add to.
 const LONGEST_WAIT: Duration = Duration::from_secs(1 << 32);
+
+/// How long a rank's thread is blocked before it first looks to the others, and between later looks.
+const FIRST_LOOK: Duration = Duration::from_millis(20);
+const NEXT_LOOK: Duration = Duration::from_secs(1);
 
 /// The program has said so, and the job has yet to be told.
 pub(super) static HANDLES_DEATHS: AtomicBool = AtomicBool::new(false);
@@ -61,7 +65,7 @@ pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Dea
     on_private_stack(move || match call {
         Call::Touch { .. } | Call::Alive(_) | Call::Stay => ordering::around(call, make),
         _ => {
-            let may_wait = matches!(call, Call::Lock(_) | Call::Wait { .. } | Call::Ask(_));
+            let may_wait = matches!(call, Call::Lock(_) | Call::Wait { .. } | Call::Sleep(_) | Call::Ask(_));
             handlers::around_call(may_wait, || ordering::around(call, make))
         }
     })
@@ -96,9 +100,22 @@ fn lock_by(lock: LockId, call: Call, deadline: Deadline) -> Outcome {
     }
 }
 
+/// For a rank's thread that has been blocked for a while. The others may have calls to make, and may yet end its wait.
+fn look_to_other_threads(turn: &Turn) {
+    let &Turn::Begun(number) = turn else { return };
+    if with_driver(|driver| driver.open_barrier(number)) {
+        turns::leave_to_others();
+    }
+    if with_driver(|driver| driver.is_long_wait(number)) {
+        let may_end = census::may_another_go_on();
+        with_driver(|driver| driver.show_wait(number, may_end));
+    }
+}
+
 fn see_through(mut turn: Turn) -> Outcome {
     turns::stand_aside();
     pause::within(1, || {
+        let mut look = None;
         loop {
             pause::take_chance();
             // The thread that ends the rank gives up the call that it finds. A later one would never be answered.
@@ -109,6 +126,18 @@ fn see_through(mut turn: Turn) -> Outcome {
             let Some((progress, is_blocked)) = advanced else { continue };
             match progress {
                 Progress::Done(outcome) => return outcome,
+                Progress::Sleep(ticket, deadline) if is_blocked && census::may_be_several() => {
+                    let due = *look.get_or_insert_with(|| Deadline::after(FIRST_LOOK));
+                    let end = deadline.filter(|it| it.left() < due.left()).unwrap_or(due);
+                    putting_off(false, || ticket.wait(Some(end)));
+                    if cancellation::is_wanted() {
+                        with_driver(|driver| driver.make_way());
+                    }
+                    if due.has_passed() {
+                        look_to_other_threads(&turn);
+                        look = Some(Deadline::after(NEXT_LOOK));
+                    }
+                }
                 Progress::Sleep(ticket, deadline) if is_blocked => {
                     putting_off(false, || ticket.wait(deadline))
                 }

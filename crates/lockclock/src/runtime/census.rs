@@ -1,5 +1,7 @@
 //! Counts the threads of a rank that have made a call or taken a fault. One that has not may still store to a page that is present.
 
+use super::inside::privately;
+use rustix::fs::{Dir, Mode, OFlags, open, openat};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8, AtomicU32};
 
@@ -31,4 +33,26 @@ pub(super) fn add() -> u32 {
 
 pub(super) fn are_several() -> bool {
     THREADS.load(SeqCst) > 1
+}
+
+/// Whether the process has another thread that does anything but wait for a futex with no deadline.
+pub(super) fn may_another_go_on() -> bool {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let look = || -> rustix::io::Result<bool> {
+        let threads = open(c"/proc/self/task", flags, Mode::empty())?;
+        let names = Dir::read_from(&threads)?.flatten();
+        let is_parked = |id: u32| -> rustix::io::Result<bool> {
+            let mut line = [0; 256];
+            let length = rustix::io::read(
+                openat(&threads, format!("{id}/syscall"), flags, Mode::empty())?,
+                &mut line,
+            )?;
+            let mut words = str::from_utf8(&line[..length]).unwrap_or_default().split(' ');
+            Ok(words.next().map(str::parse) == Some(Ok(libc::SYS_futex)) && words.nth(3) == Some("0x0"))
+        };
+        let ids = names.filter_map(|it| it.file_name().to_str().ok()?.parse().ok());
+        // The caller is one.
+        Ok(ids.filter(|&id| is_parked(id) != Ok(true)).nth(1).is_some())
+    };
+    privately(|| look().unwrap_or(true))
 }

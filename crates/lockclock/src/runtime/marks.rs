@@ -20,6 +20,8 @@ pub(super) struct Marks {
     origin: Origin,
     /// The state of the latest call.
     call: Option<State>,
+    /// The condition variable of the latest wait.
+    cond: u64,
     held_locks: u32,
     ranks: u32,
     passes: BTreeMap<Barrier, u64>,
@@ -113,7 +115,11 @@ impl Marks {
             Call::Touch { address, access: Access::Write } => State::WriteFault(address.0),
             Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
             Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
-            Call::Wait { cond, .. } | Call::Enqueue { cond, .. } => State::Wait(cond.0.0),
+            Call::Wait { cond, .. } | Call::Enqueue { cond, .. } => {
+                self.cond = cond.0.0;
+                State::Wait(self.cond)
+            }
+            Call::Sleep(_) => State::Wait(self.cond),
             Call::Signal { cond, .. } => State::Signal(cond.0.0),
             Call::Publish
             | Call::Show

@@ -13,6 +13,7 @@ mod alarm;
 pub mod barred;
 mod borrowing;
 mod calls;
+pub mod cancellation;
 mod census;
 mod driver;
 mod emulator;
@@ -49,6 +50,7 @@ mod site;
 mod space;
 mod state;
 mod step;
+mod thread_end;
 mod turns;
 pub mod user_signals;
 mod waiting;
@@ -78,6 +80,7 @@ pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, sha
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
 pub use step::is_held_back;
+pub use thread_end::AtThreadEnd;
 pub use turns::{is_another_threads_turn, is_own, thread_number};
 pub use waiting::{before_waiting, never_wait_under, without_waiting};
 

@@ -8,22 +8,25 @@
 //! A try must not wait for the turn. If the job ends with any of its workers, no section need stay whole, and the thread takes
 //! its lock as a *guest*. A call that waits would keep the other thread from unlocking, since a worker makes one call at a time.
 //! So it is put off until its thread is alone in holding any, and meanwhile no new guest is let in. In a job that outlives its workers there are no guests.
-//! A wait on a condition variable whose mutex the guest needs is made [in steps](wait_in_steps).
+//!
+//! A thread that waits for another rank must not hold up its own, for which that rank may be waiting. So a wait on a condition variable
+//! is made [in steps](wait_in_steps), and a thread that has long been at a barrier [gives the turn up](leave_to_others).
 
-use super::census;
 use super::fatal::{fatal, warn};
-use super::inside::privately;
+use super::inside::{deferred, holds_handlers, privately};
 use super::state::{runtime, with_driver};
-use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
+use super::thread_end::AtThreadEnd;
+use super::{cancellation, census};
+use lockclock_protocol::call::{Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::Mode;
+use lockclock_protocol::{CondId, LockId, WaitId};
 use lockclock_sys::futex::{Deadline, Ticket};
 use rustix::thread::futex;
 use std::cell::Cell;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::{Duration, Instant};
 
 /// How long a thread waits for its turn before the user is told.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -34,8 +37,10 @@ const PARTING_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(1);
 /// How long a thread stays in a lock's queue while another holds a lock, and so cannot unlock.
 const SLICE: Duration = Duration::from_millis(50);
-/// How long two holders keep each other from waiting, before that is taken for a deadlock.
-const STALEMATE: Duration = Duration::from_secs(1);
+/// A wait that has made way for another call stays away for this part of the time that it has lasted, within these bounds.
+const WAIT_PER_ABSENCE: u32 = 8;
+const SHORTEST_ABSENCE: Duration = Duration::from_micros(100);
+const LONGEST_ABSENCE: Duration = Duration::from_millis(10);
 
 /// The number of the thread whose turn it is, or zero.
 static TURN: AtomicU32 = AtomicU32::new(0);
@@ -48,14 +53,15 @@ static UNSTOPPABLE: AtomicU32 = AtomicU32::new(0);
 static ENDER: AtomicU32 = AtomicU32::new(0);
 /// The same from the moment that it begins to wait for the open sections.
 static CLOSER: AtomicU32 = AtomicU32::new(0);
-/// Whether a thread has a wait in steps. A worker is in one queue at a time.
-static IS_ENQUEUED: AtomicBool = AtomicBool::new(false);
+/// How many waits have been made in steps.
+static WAITS: AtomicU64 = AtomicU64::new(0);
 static HOLDERS: Mutex<Holders> = Mutex::new(Holders {
     locks: Vec::new(),
     entering: Vec::new(),
     waiting: Vec::new(),
     put_off: Vec::new(),
     owed: Vec::new(),
+    ended: Vec::new(),
 });
 
 struct Holders {
@@ -64,17 +70,12 @@ struct Holders {
     /// The threads that are trying a lock, and those in calls that may wait. None does the one while another does the other.
     entering: Vec<u32>,
     waiting: Vec<u32>,
-    put_off: Vec<PutOff>,
+    /// Those whose calls would wait, and cannot be made yet.
+    put_off: Vec<u32>,
     /// The locks that must be released once before the rank may end.
     owed: Vec<LockId>,
-}
-
-/// A call that would wait, and cannot be made yet.
-#[derive(Clone, Copy)]
-struct PutOff {
-    thread: u32,
-    wanted: Option<LockId>,
-    stalemate: Deadline,
+    /// The threads that held locks when they ended.
+    ended: Vec<u32>,
 }
 
 impl Holders {
@@ -185,22 +186,10 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
         Call::Publish | Call::Show if is_guest() => make(call, deadline),
         Call::Publish | Call::Show => with_turn(me, deadline, || make(call, deadline)),
         Call::Ask(Question::Barrier(_)) => {
-            with_turn(me, deadline, || once_alone(me, None, || make(call.clone(), deadline), || None))
+            with_turn(me, deadline, || once_alone(me, || make(call.clone(), deadline), || None))
         }
-        Call::Wait { cond, lock, publishes } if is_own(lock) => {
-            // The runtime's own waits look again anyway, and their locks must not be kept.
-            let is_hopeless =
-                || !publishes || deadline.is_some_and(Deadline::has_passed) || is_in_the_way(me, lock);
-            let wait = || (!IS_ENQUEUED.load(SeqCst)).then(|| make(call.clone(), deadline));
-            let outcome = match once_alone(me, None, wait, || is_hopeless().then_some(None)) {
-                Some(outcome) => outcome,
-                None if publishes && does_another_want_a_lock(me) && !IS_ENQUEUED.swap(true, SeqCst) => {
-                    wait_in_steps(me, Call::Enqueue { cond, lock }, lock, deadline, make)
-                }
-                None => wake_spuriously(lock, publishes, deadline, make),
-            };
-            holders(|it| it.owed.retain(|&owed| owed != lock));
-            outcome
+        Call::Wait { cond, lock, publishes } if census::may_be_several() && is_own(lock) => {
+            wait_in_steps(me, cond, lock, publishes, deadline, make)
         }
         Call::Unlock(lock) | Call::UnlockOwn(lock) => {
             // Its last holder may have yet to take itself off the list.
@@ -222,7 +211,18 @@ fn holds_any(thread: u32) -> bool {
 }
 
 fn note_lock(me: u32, lock: LockId) {
+    static AT_END: AtThreadEnd = AtThreadEnd::new(note_end);
     holders(|it| it.locks.push((lock, me)));
+    if census::may_be_several() {
+        AT_END.arm();
+    }
+}
+
+fn note_end() {
+    holders(|it| {
+        it.ended = it.ended.iter().copied().chain([NUMBER.get()]).filter(|&thread| it.has(thread)).collect()
+    });
+    futex::wake(&TURN, futex::Flags::empty(), i32::MAX as u32).expect("the word is mapped");
 }
 
 fn note_unlock(thread: u32, lock: LockId) {
@@ -306,12 +306,7 @@ fn with_turn(me: u32, deadline: Option<Deadline>, work: impl FnOnce() -> Outcome
 }
 
 /// Makes a call that may wait, once no other thread holds a lock. Until then `meanwhile` is asked for another outcome.
-fn once_alone<T>(
-    me: u32,
-    wanted: Option<LockId>,
-    make: impl Fn() -> T,
-    meanwhile: impl Fn() -> Option<T>,
-) -> T {
+fn once_alone<T>(me: u32, make: impl Fn() -> T, meanwhile: impl Fn() -> Option<T>) -> T {
     let if_alone = || {
         let is_alone =
             |it: &Holders| it.locks.iter().map(|(_, holder)| holder).chain(&it.entering).all(|&it| it == me);
@@ -323,7 +318,7 @@ fn once_alone<T>(
     if let Some(outcome) = if_alone() {
         return outcome;
     }
-    holders(|it| it.put_off.push(PutOff { thread: me, wanted, stalemate: Deadline::after(STALEMATE) }));
+    holders(|it| it.put_off.push(me));
     let mut complaint = Complaint::default();
     let outcome = loop {
         if let Some(outcome) = if_alone().or_else(&meanwhile) {
@@ -332,7 +327,7 @@ fn once_alone<T>(
         complaint.due();
         Deadline::after(POLL).sleep();
     };
-    holders(|it| remove(&mut it.put_off, |it| it.thread == me));
+    holders(|it| remove(&mut it.put_off, |&it| it == me));
     outcome
 }
 
@@ -378,40 +373,44 @@ fn await_lock(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) ->
             outcome => outcome,
         }
     };
-    once_alone(me, Some(lock), || make(Call::Lock(lock), deadline).inspect(|_| note_lock(me, lock)), slice)
+    once_alone(me, || make(Call::Lock(lock), deadline).inspect(|_| note_lock(me, lock)), slice)
 }
 
-/// Whether another holder will never unlock while this thread keeps this mutex.
-fn is_in_the_way(me: u32, mutex: LockId) -> bool {
-    let is_stuck = |other: &PutOff| other.wanted == Some(mutex) || other.stalemate.has_passed();
-    holders(|it| it.put_off.iter().any(|other| other.thread != me && it.has(other.thread) && is_stuck(other)))
-}
-
-fn does_another_want_a_lock(me: u32) -> bool {
-    holders(|it| it.put_off.iter().any(|other| other.thread != me && other.wanted.is_some()))
-}
-
-/// Joins a condition variable's queue, and lets the other holders make their calls before it sleeps there.
-fn wait_in_steps(me: u32, enqueue: Call, lock: LockId, deadline: Option<Deadline>, make: Maker) -> Outcome {
-    let sleep = || make(Call::Sleep, deadline);
-    let doze = || match make(Call::Doze, None) {
-        Err(Refusal::Busy) => deadline.is_some_and(Deadline::has_passed).then(sleep),
-        outcome => Some(outcome),
-    };
-    make(enqueue, None).expect("the mutex is held");
+/// Joins a condition variable's queue, and sleeps there whenever no other thread has a call to make.
+fn wait_in_steps(
+    me: u32,
+    cond: CondId,
+    lock: LockId,
+    publishes: bool,
+    mut deadline: Option<Deadline>,
+    make: Maker,
+) -> Outcome {
+    let (wait, began) = (WaitId(WAITS.fetch_add(1, SeqCst) + 1), Instant::now());
+    make(Call::Enqueue { cond, lock, publishes, wait }, None)?;
     note_unlock(me, lock);
     give_up_if_idle(me);
-    let outcome = once_alone(me, None, sleep, doze);
-    IS_ENQUEUED.store(false, SeqCst);
+    let outcome = loop {
+        match make(Call::Sleep(wait), deadline) {
+            Err(Refusal::Busy) => {}
+            outcome => break outcome,
+        }
+        Deadline::after((began.elapsed() / WAIT_PER_ABSENCE).clamp(SHORTEST_ABSENCE, LONGEST_ABSENCE))
+            .sleep();
+        if holds_handlers() && deferred().next().is_some() || cancellation::is_wanted() {
+            deadline = Some(Deadline::after(Duration::ZERO));
+        }
+    };
     in_turn(Call::Lock(lock), None, make).and(outcome)
 }
 
-/// Stands in for a wait that can never be made: one of the runtime's, or one beside another holder's.
-fn wake_spuriously(lock: LockId, is_programs: bool, deadline: Option<Deadline>, make: Maker) -> Outcome {
-    in_turn(if is_programs { Call::Unlock(lock) } else { Call::UnlockOwn(lock) }, None, make)?;
-    Deadline::after(2 * POLL).sleep();
-    in_turn(Call::Lock(lock), None, make)?;
-    if deadline.is_some_and(Deadline::has_passed) { Err(Refusal::TimedOut) } else { Ok(Answer::Done) }
+/// For a thread whose arrival at a barrier is counted: lets the others take locks meanwhile, unless it holds one.
+pub(super) fn leave_to_others() {
+    let me = NUMBER.get();
+    if !holds_any(me) {
+        holders(|it| remove(&mut it.waiting, |&it| it == me));
+        NEEDS_TURN.set(false);
+        give_up_if_idle(me);
+    }
 }
 
 /// When the user is to be told of a wait for another thread's section.
@@ -423,6 +422,11 @@ impl Complaint {
     fn due(&mut self) -> Option<Deadline> {
         let due = *self.0.get_or_insert_with(|| Deadline::after(PATIENCE));
         let is_due = due.has_passed();
+        if is_due && holders(|it| it.ended.iter().any(|&thread| it.has(thread))) {
+            fatal(format_args!(
+                "a thread of a rank ended while it held a lock in a region, so no other of that rank's can take any; unlock it first"
+            ));
+        }
         if is_due && !HAS_WARNED.swap(true, SeqCst) {
             warn(format_args!(
                 "a thread of a rank waits for another's critical section to end, since only one at a time can be in any; if the \

@@ -1,7 +1,7 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
 
 use super::inherited::by_libc;
-use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock};
+use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock, refuses_stranger};
 use super::stalled::{self, Kind};
 use super::{any_lock, is_shared, name_of};
 use crate::base::errors::status;
@@ -29,10 +29,19 @@ fn clock_of(cond: Cond) -> *mut clockid_t {
 /// # Safety
 /// `mutex` must be good for `pthread_mutex_lock`.
 unsafe fn wait(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
+    // SAFETY: the caller's promise, and it has nothing to drop.
+    unsafe { runtime::cancellation::point(|| await_signal(cond, mutex, deadline)) }
+}
+
+/// # Safety
+/// As above.
+unsafe fn await_signal(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
     let wait = |lock, publishes| {
         status(synchronise_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
     };
-    if is_shared(mutex) {
+    if is_shared(mutex) && refuses_stranger(LockId(name_of(mutex))) {
+        return libc::EPERM;
+    } else if is_shared(mutex) {
         any_lock::before_using(cond);
         let lock = LockId(name_of(mutex));
         return match wait(lock, true) {

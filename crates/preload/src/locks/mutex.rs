@@ -14,13 +14,13 @@ use crate::base::single_thread::holds;
 use crate::base::stack;
 use crate::base::stores::settle;
 use crate::restart::owners::{kind_of, knows_holder, leaving, taking};
-use crate::synchronisation::{synchronise, synchronise_until};
+use crate::synchronisation::{self, synchronise, synchronise_until};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
-use lockclock::runtime::{self, Deadline};
+use lockclock::runtime::{self, AtThreadEnd, Deadline, barred};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use std::collections::BTreeMap;
 
 /// The bits of a mutex's kind that give its type.
@@ -66,6 +66,10 @@ fn lock(address: Address, patience: Patience) -> Result<(), c_int> {
 
 /// What to tell a thread that has just taken a mutex. It keeps one that cannot be recovered no longer.
 pub(super) fn after_lock(lock: LockId) -> Result<(), c_int> {
+    static AT_END: AtThreadEnd = AtThreadEnd::new(leave_robust_mutexes);
+    if runtime::may_be_several() && !runtime::welcome().job.outlives_workers() {
+        AT_END.arm();
+    }
     let outcome = stalled::after_lock(lock);
     if outcome == Err(libc::ENOTRECOVERABLE) {
         synchronise(Call::Unlock(lock)).expect("it has just been taken");
@@ -120,7 +124,18 @@ fn lock_again(lock: LockId, patience: Patience) -> Result<(), c_int> {
     }
 }
 
+/// Whether a rank's thread must be refused a mutex that it does not hold, though another of its rank's may.
+pub(super) fn refuses_stranger(lock: LockId) -> bool {
+    // SAFETY: the lock's name is the address of the caller's mutex.
+    runtime::may_be_several()
+        && !runtime::is_own(lock)
+        && unsafe { knows_holder(lock.0.0 as *mut pthread_mutex_t) }
+}
+
 fn unlock(lock: LockId) -> c_int {
+    if refuses_stranger(lock) {
+        return libc::EPERM;
+    }
     let still_held = DEPTHS.with(move |depths| match depths.remove(&lock) {
         None => false,
         Some(1) => true,
@@ -135,6 +150,26 @@ fn unlock(lock: LockId) -> c_int {
         Err(_) if stalled::is_stalled(lock) && stalled::revive(lock) => 0,
         outcome => status(outcome),
     }
+}
+
+/// For a rank's thread that is ending: unlocks its robust mutexes, each with the mark that its next holder is told of.
+fn leave_robust_mutexes() {
+    if !runtime::joined() {
+        return;
+    }
+    let held = runtime::inspect(|worker| worker.held().collect::<Vec<_>>());
+    for lock in held.into_iter().rev().filter(|&lock| runtime::is_own(lock) && stalled::is_robust(lock)) {
+        // SAFETY: it is a mutex, and is held.
+        unsafe { barred::mark(lock) };
+        synchronisation::insist(Call::Ask(Question::Orphan));
+        give_up(lock);
+    }
+}
+
+/// Unlocks a mutex, however many times it is held.
+fn give_up(lock: LockId) {
+    DEPTHS.with(move |depths| depths.remove(&lock));
+    synchronise(Call::Unlock(lock)).expect("it is held");
 }
 
 unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
@@ -163,8 +198,7 @@ interposers! {
         stalled::revive(lock);
         // The memory has been used again without an unlock.
         if holds(lock) {
-            DEPTHS.with(move |depths| depths.remove(&lock));
-            synchronise(Call::Unlock(lock)).expect("it is held");
+            give_up(lock);
         }
         let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
         let error = real(&mut model, attributes);

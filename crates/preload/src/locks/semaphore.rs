@@ -33,11 +33,15 @@ fn with_count<T>(address: Address, work: impl FnOnce(*mut c_uint) -> T) -> T {
 
 /// Its error is the -1 that goes with `errno`.
 fn wait(address: Address, patience: Patience) -> Result<(), c_int> {
+    // SAFETY: the count is in the caller's semaphore.
+    let attempt =
+        || with_count(address, |count| unsafe { take(address, count, patience) }).err().unwrap_or(0);
     loop {
-        // SAFETY: the count is in the caller's semaphore.
-        match with_count(address, |count| unsafe { take(address, count, patience) }) {
-            Err(libc::ERESTART) => {}
-            outcome => return outcome.map_err(fail),
+        // SAFETY: nothing here has to be dropped.
+        match unsafe { runtime::cancellation::point(attempt) } {
+            libc::ERESTART => {}
+            0 => return Ok(()),
+            error => return Err(fail(error)),
         }
     }
 }

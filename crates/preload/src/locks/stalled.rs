@@ -64,7 +64,7 @@ enum State {
 // SAFETY: zeroes are an empty list.
 static STALLED: Record<List<(LockId, State), MAX_STALLED>> = unsafe { Record::at(Place::Stalled) };
 
-fn is_robust(LockId(address): LockId) -> bool {
+pub fn is_robust(LockId(address): LockId) -> bool {
     // SAFETY: a lock with such a name is an object of the program's, which it must not free while it holds the lock.
     address.0 < ADDRESS_END
         && address.0.is_multiple_of(8)

@@ -132,7 +132,11 @@ fn cancel(thread: pthread_t) -> c_int {
 interposers! {
     fn [pthread_detach](thread: pthread_t) -> c_int where in_program() => detach(thread);
     fn [pthread_cancel](thread: pthread_t) -> c_int as real
-        => if in_program() { cancel(thread) } else { shelter::cancelling(thread, || real(thread)) };
+        => if in_program() { cancel(thread) } else {
+            let error = shelter::cancelling(thread, || real(thread));
+            lockclock::runtime::cancellation::note(thread);
+            error
+        };
     fn [pthread_join](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()
         => join(thread, result, Patience::Endless);
     fn [pthread_tryjoin_np](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()

@@ -7,21 +7,25 @@
 use crate::context::Context;
 use crate::types::call::{Answer, Outcome, Refusal};
 use crate::wire::{Message, ToCondHome};
-use crate::{CondId, NodeId, WorkerId};
+use crate::{CondId, NodeId, WaitId, WorkerId};
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
-pub(crate) struct Conds(BTreeMap<CondId, VecDeque<(NodeId, WorkerId)>>);
+pub(crate) struct Conds(BTreeMap<CondId, VecDeque<(NodeId, WorkerId, WaitId)>>);
 
 impl Conds {
     pub fn handle(&mut self, from: NodeId, cond: CondId, action: ToCondHome, cx: &mut Context) {
         let queue = self.0.entry(cond).or_default();
         match action {
-            ToCondHome::Enqueue(worker) => queue.push_back((from, worker)),
-            ToCondHome::Dequeue(worker) => queue.retain(|&(_, waiter)| waiter != worker),
+            ToCondHome::Enqueue(worker, wait) => queue.push_back((from, worker, wait)),
+            ToCondHome::Dequeue(worker, wait) => {
+                queue.retain(|&(_, waiter, its)| (waiter, its) != (worker, wait))
+            }
             ToCondHome::Signal { all } => {
                 let woken = if all { queue.len() } else { queue.len().min(1) };
-                queue.drain(..woken).for_each(|(node, worker)| cx.send(node, Message::Wake(worker)));
+                queue
+                    .drain(..woken)
+                    .for_each(|(node, worker, wait)| cx.send(node, Message::Wake(worker, wait)));
             }
         }
         if queue.is_empty() {
@@ -30,69 +34,82 @@ impl Conds {
     }
 }
 
-/// A worker's place in a condition variable's queue.
-#[derive(Clone, Copy, Default, PartialEq)]
+/// A wait's place in a condition variable's queue.
+#[derive(Clone, Copy, PartialEq)]
 enum Queued {
-    #[default]
-    No,
     Joining(CondId),
     In(CondId),
     Woken,
 }
 
+struct Wait {
+    queued: Queued,
+    /// It ends by itself, because of a death.
+    alarmed: bool,
+}
+
 /// One worker, as a waiter.
 #[derive(Default)]
 pub(crate) struct Waiter {
-    queued: Queued,
+    waits: BTreeMap<WaitId, Wait>,
     /// Some other worker has died since this one's last wait ended. It may have swallowed a signal, or owed one,
     /// and this one may have looked just too early to see the death. So this one's next wait ends by itself.
     alarmed: bool,
 }
 
 impl Waiter {
-    /// Whether it has asked to be queued, and its wait has not ended.
-    pub fn is_waiting(&self) -> bool {
-        self.queued != Queued::No
+    /// Whether this wait has asked to be queued, and has not ended.
+    pub fn is_waiting(&self, wait: WaitId) -> bool {
+        self.waits.contains_key(&wait)
     }
 
-    pub fn should_wake(&self) -> bool {
-        self.queued == Queued::Woken || self.alarmed
+    /// An unknown wait began before the checkpoint from which this job goes on.
+    pub fn should_wake(&self, wait: WaitId) -> bool {
+        self.waits.get(&wait).is_none_or(|it| it.queued == Queued::Woken || it.alarmed)
     }
 
-    pub fn begin_wait(&mut self, cond: CondId) {
-        self.queued = Queued::Joining(cond);
+    pub fn begin_wait(&mut self, cond: CondId, wait: WaitId) {
+        let alarmed = std::mem::take(&mut self.alarmed);
+        self.waits.insert(wait, Wait { queued: Queued::Joining(cond), alarmed });
     }
 
-    /// Takes the worker out of its queue, if it is still in it.
-    pub fn dequeue(&self, worker: WorkerId, cx: &mut Context) {
-        if let Queued::In(cond) | Queued::Joining(cond) = self.queued {
-            cx.send_request(worker, |id| Message::Cond(id, cond, ToCondHome::Dequeue(worker)));
+    /// Takes a wait out of its queue, if it is still in it.
+    pub fn dequeue(&self, worker: WorkerId, wait: WaitId, cx: &mut Context) {
+        if let Some(Queued::In(cond) | Queued::Joining(cond)) = self.waits.get(&wait).map(|it| it.queued) {
+            cx.send_request(worker, |id| Message::Cond(id, cond, ToCondHome::Dequeue(worker, wait)));
         }
     }
 
-    pub fn handle_enqueued(&mut self, cond: CondId) {
-        self.queued = Queued::In(cond);
+    pub fn dequeue_all(&self, worker: WorkerId, cx: &mut Context) {
+        self.waits.keys().for_each(|&wait| self.dequeue(worker, wait, cx));
     }
 
-    pub fn handle_wake(&mut self) {
-        self.queued = Queued::Woken;
+    pub fn handle_enqueued(&mut self, cond: CondId, wait: WaitId) {
+        self.waits.entry(wait).and_modify(|it| it.queued = Queued::In(cond));
     }
 
-    /// Some worker of the job has died.
+    pub fn handle_wake(&mut self, wait: WaitId) {
+        self.waits.entry(wait).and_modify(|it| it.queued = Queued::Woken);
+    }
+
+    /// Some worker of the job has died. If the whole of this one waits, it has no thread that could have looked too early.
     pub fn handle_death(&mut self) {
-        self.alarmed = true;
+        self.waits.values_mut().for_each(|it| it.alarmed = true);
+        self.alarmed = !self.is_waiting(WaitId::default());
     }
 
     /// The homes forget their queues in a new epoch, so all who were in one are woken. One that is joining still has its
     /// mutex, and asks again.
     pub fn enter(&mut self) {
-        if let Queued::In(_) = self.queued {
-            self.handle_wake();
+        for wait in self.waits.values_mut().filter(|it| matches!(it.queued, Queued::In(_))) {
+            wait.queued = Queued::Woken;
         }
     }
 
-    /// How a wait ended, now that the worker is in no queue.
-    pub fn end_wait(&mut self) -> Outcome {
-        if std::mem::take(self).should_wake() { Ok(Answer::Done) } else { Err(Refusal::TimedOut) }
+    /// How a wait ended, now that it is in no queue.
+    pub fn end_wait(&mut self, wait: WaitId) -> Outcome {
+        let is_woken = self.should_wake(wait);
+        self.waits.remove(&wait);
+        if is_woken { Ok(Answer::Done) } else { Err(Refusal::TimedOut) }
     }
 }

@@ -1,7 +1,7 @@
 //! What a program asks of its worker's page logic, and what that logic needs of real memory.
 
 use super::job::Place;
-use crate::{CondId, LockId, NodeId, WorkerId};
+use crate::{CondId, LockId, NodeId, WaitId, WorkerId};
 use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -52,18 +52,20 @@ pub enum Call {
         /// False for the runtime's own waits, which must not turn their mutex into a publishing one.
         publishes: bool,
     },
-    /// The first part of the program's [`Call::Wait`]: joins the queue, and unlocks. The worker may then make other calls, but must
-    /// not join another queue until one of the next two has ended this wait.
+    /// The first part of a [`Call::Wait`]: joins the queue, and unlocks. The worker may then make other calls.
     Enqueue {
         /// What to wait on.
         cond: CondId,
         /// The mutex, which is held.
         lock: LockId,
+        /// As for the whole call.
+        publishes: bool,
+        /// A name that no other wait of this worker's has.
+        wait: WaitId,
     },
-    /// The second part: waits for a signal or a deadline, and leaves the queue.
-    Sleep,
-    /// The same if the worker has been woken. Otherwise it stays in the queue, and gets [`Refusal::Busy`].
-    Doze,
+    /// The second part: waits for a signal or a deadline, and leaves the queue. If it has to
+    /// [make way](crate::worker::Worker::make_way) first, it stays in the queue, and gives [`Refusal::Busy`].
+    Sleep(WaitId),
     /// Wakes waiters.
     Signal {
         /// Whose.

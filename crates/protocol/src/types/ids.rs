@@ -41,6 +41,9 @@ ids! {
     LockId(Address);
     /// A condition variable, named by its address.
     CondId(Address);
+    /// One of a worker's waits on condition variables. Only a rank's threads have several at once, and none of theirs is the default.
+    #[derive(Default)]
+    WaitId(u64);
     /// Microseconds on one node's monotonic clock. Times of different nodes are never compared.
     #[derive(Default)]
     Time(u64);

@@ -34,7 +34,7 @@ pub use purpose::Purpose;
 use crate::registry::{Ask, Fact};
 use crate::types::byte_set::HeldBytes;
 use crate::types::call::{Barrier, Outcome};
-use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
+use crate::{CondId, Epoch, LockId, NodeId, ShardId, WaitId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -71,7 +71,7 @@ pub enum Message {
     /// To a condition variable's home.
     Cond(RequestId, CondId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
-    Wake(WorkerId),
+    Wake(WorkerId, WaitId),
     /// To these locks' home: write their bytes back into their pages, through these clocks at least.
     WriteBack(RequestId, Vec<(LockId, Clock)>),
     /// The pending request is complete.
@@ -136,9 +136,9 @@ pub enum HoldingBack {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCondHome {
     /// Queue this worker.
-    Enqueue(WorkerId),
+    Enqueue(WorkerId, WaitId),
     /// Take it out, if it has not been woken.
-    Dequeue(WorkerId),
+    Dequeue(WorkerId, WaitId),
     /// Wake the first waiter, or all.
     Signal {
         /// All.

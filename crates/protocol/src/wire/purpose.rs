@@ -54,7 +54,7 @@ impl Message {
             }
             Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
-            Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
+            Self::Cond(..) | Self::Wake(..) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication
             }

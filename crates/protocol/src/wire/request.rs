@@ -9,7 +9,7 @@ use crate::types::byte_set::HeldBytes;
 use crate::types::call::{Access, Answer, Barrier, Handed, Outcome, Question};
 use crate::types::ids::Seat;
 use crate::wire::{Interruption, Mail, Peer, Wish};
-use crate::{CondId, LockId, WorkerId};
+use crate::{CondId, LockId, WaitId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -56,9 +56,9 @@ pub enum Request {
     /// Save this section.
     Release(Release),
     /// Put me in a condition variable's queue.
-    Enqueue(CondId),
+    Enqueue(CondId, WaitId),
     /// Answer when I have been woken from that queue.
-    Sleep,
+    Sleep(WaitId),
     /// Wake a condition variable's waiters.
     Signal {
         /// Whose.

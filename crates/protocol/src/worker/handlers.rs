@@ -70,6 +70,14 @@ impl Worker {
         }
     }
 
+    /// Has a [`Call::Sleep`] end soon, if that is the call in progress.
+    pub fn make_way(&mut self) {
+        if let Some(Step::Doze { makes_way: makes_way @ false, .. }) = &mut self.awaited {
+            *makes_way = true;
+            self.requests.push_back(Request::Adjourn);
+        }
+    }
+
     fn can_adjourn(&self, step: &Step) -> bool {
         match step {
             Step::Acquire { .. } | Step::Arrive(_) | Step::AwaitTeam(_) => {

@@ -32,7 +32,7 @@ pub use pause::{Redo, Resumption, Stance};
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Promise, Release, Reply, Request, Unlocked, Within, WriteBack};
-use crate::{Limits, LockId, WorkerId};
+use crate::{Limits, LockId, WaitId, WorkerId};
 use copies::Copies;
 use lockclock_memory::{Address, Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use mappings::Mappings;
@@ -309,8 +309,13 @@ impl Worker {
 
     fn cancel_if_late(&mut self) {
         let may_end = |step: &Step| {
-            matches!(step, Step::Sleep | Step::Acquire { timed: true, .. } | Step::Ask(Question::Join(_)))
-                || matches!(step, Step::Send(request) if matches!(**request, Request::AwaitBytes { .. }))
+            matches!(
+                step,
+                Step::Sleep
+                    | Step::Doze { .. }
+                    | Step::Acquire { timed: true, .. }
+                    | Step::Ask(Question::Join(_))
+            ) || matches!(step, Step::Send(request) if matches!(**request, Request::AwaitBytes { .. }))
         };
         if self.deadline_passed && self.awaited.as_ref().is_some_and(may_end) {
             self.requests.push_back(Request::Cancel);
@@ -368,11 +373,8 @@ impl Worker {
             }
             Step::AwaitTeam(_) => return Some(Request::AwaitTeam { oldest: self.writes.oldest() }),
             Step::HasPassed => self.outcome = Some(Ok(Answer::Passed { serial: false })),
-            Step::Sleep => return Some(Request::Sleep),
-            Step::Doze => {
-                self.requests.push_back(Request::Sleep);
-                return Some(Request::Adjourn);
-            }
+            Step::Sleep => return Some(Request::Sleep(WaitId::default())),
+            Step::Doze { wait, .. } => return Some(Request::Sleep(wait)),
             Step::Ask(ref question) => {
                 if let Question::Spawn { .. } = question {
                     self.note_publication(Used::None, memory);

@@ -71,6 +71,7 @@ impl Worker {
             _ if self.deadline_passed => Stance::Busy,
             (&Some(Step::Acquire { lock, wait: true, .. }), None, _) => blocked(Call::Lock(lock), true),
             (Some(Step::Sleep), Some(&Step::Acquire { lock, .. }), _) => blocked(Call::Lock(lock), false),
+            (&Some(Step::Doze { wait, makes_way: false }), ..) => blocked(Call::Sleep(wait), true),
             (&Some(Step::Ask(Question::Join(thread))), None, _) => {
                 blocked(Call::Ask(Question::Join(thread)), true)
             }
@@ -87,6 +88,7 @@ impl Worker {
             Some(Step::Sleep | Step::Send(_)) if self.adjourning.is_some() => false,
             Some(Step::Send(request)) => matches!(**request, Request::AwaitBytes { .. }),
             Some(Step::Acquire { wait, .. }) => *wait,
+            Some(Step::Doze { makes_way, .. }) => !makes_way && !self.deadline_passed,
             Some(Step::Sleep | Step::Arrive(_) | Step::AwaitTeam(_) | Step::Exclusive(_)) => true,
             Some(Step::Ask(question)) => matches!(question, Question::Join(_)),
             Some(_) => false,

@@ -4,7 +4,7 @@ use super::{Used, Worker};
 use crate::types::call::{Access, Barrier, Call, Question, Refusal};
 use crate::types::job::Consistency;
 use crate::wire::request::{Pass, Request};
-use crate::{CondId, LockId};
+use crate::{CondId, LockId, WaitId};
 use lockclock_memory::{Address, Page};
 use std::ops::Range;
 
@@ -64,8 +64,11 @@ pub(super) enum Step {
     /// The answer to the last barrier was for this one too.
     HasPassed,
     Sleep,
-    /// A sleep that is adjourned at once, unless the worker has been woken.
-    Doze,
+    /// A sleep that is a call by itself, and ends when another is to be made.
+    Doze {
+        wait: WaitId,
+        makes_way: bool,
+    },
     Ask(Question),
     /// Forgets the open sections, with their writes.
     Abandon,
@@ -140,12 +143,10 @@ impl Worker {
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
                 self.just_unlocked = (!publishing && call == Call::Unlock(lock)).then_some(lock);
-                let publishing =
-                    publishing || call == Call::Unlock(lock) && self.must_pass_on_locked_writes();
                 self.plan_unlock(lock, publishing, call == Call::Unlock(lock));
             }
             Call::Wait { cond, lock, publishes } => {
-                self.plan_enqueuing(cond, lock, publishes)?;
+                self.plan_enqueuing(cond, lock, publishes, WaitId::default())?;
                 self.then(Step::Sleep);
                 // What a handler has stored meanwhile must not reach the image unshown.
                 if !self.keeps_stores_private {
@@ -153,9 +154,10 @@ impl Worker {
                 }
                 self.then(Step::Acquire { lock, wait: true, timed: false });
             }
-            Call::Enqueue { cond, lock } => self.plan_enqueuing(cond, lock, true)?,
-            Call::Sleep => self.then(Step::Sleep),
-            Call::Doze => self.then(Step::Doze),
+            Call::Enqueue { cond, lock, publishes, wait } => {
+                self.plan_enqueuing(cond, lock, publishes, wait)?
+            }
+            Call::Sleep(wait) => self.then(Step::Doze { wait, makes_way: false }),
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
             Call::Publish => self.plan_publication(Step::Publish(None)),
             Call::Show => self.plan_publication(Step::Show),
@@ -201,21 +203,17 @@ impl Worker {
         self.steps.extend([Step::PassOnTeam, Step::Acquire { lock, wait: true, timed: true }]);
     }
 
-    /// Under `auto` an unlock passes on unlocked writes, and those of a rank's threads may be bound to any lock. Where sections stay
-    /// whole, the threads' never nest, and an inner unlock would only hold its own thread's bytes back.
-    fn must_pass_on_locked_writes(&self) -> bool {
-        self.has_bystanders
-            && self.consistency == Consistency::Auto
-            && (self.writes.sections.len() == 1 || !self.sections_stay_whole)
-    }
-
     /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
+    ///
+    /// Under `auto` an unlock passes on unlocked writes, and those of a rank's threads may be bound to any lock. Where sections stay
+    /// whole, the threads' never nest. So such writes are saved already, and only the thread's own would be held back.
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
+        let passes_on_others = is_programs && self.has_bystanders && self.consistency == Consistency::Auto;
         self.steps.extend([Step::StoreSection, Step::Compare, Step::AgeCopies]);
-        if publishing && is_programs {
+        if publishing && is_programs || passes_on_others && !self.sections_stay_whole {
             self.then(Step::HandOver(Some(lock)));
         }
-        if publishing {
+        if publishing || passes_on_others {
             self.then(Step::Publish(Some(lock)));
         }
         let ending = if is_programs { Ending::Unlock } else { Ending::UnlockOwn };
@@ -223,14 +221,20 @@ impl Worker {
     }
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.
-    fn plan_enqueuing(&mut self, cond: CondId, lock: LockId, publishes: bool) -> Result<(), Refusal> {
+    fn plan_enqueuing(
+        &mut self,
+        cond: CondId,
+        lock: LockId,
+        publishes: bool,
+        wait: WaitId,
+    ) -> Result<(), Refusal> {
         let section = self.writes.section(lock).ok_or(Refusal::NotHeld)?;
         let begins = publishes && self.consistency == Consistency::Auto && !section.publishing;
         let publishing = begins || section.publishing;
         if begins {
             self.then(Step::Ask(Question::Publishing(lock)));
         }
-        self.then(Step::Send(Request::Enqueue(cond).into()));
+        self.then(Step::Send(Request::Enqueue(cond, wait).into()));
         self.plan_unlock(lock, publishing, publishes);
         Ok(())
     }

@@ -1,15 +1,22 @@
-//! The calls that are set aside while a thread's [handler](crate::runtime::handlers) makes its own.
+//! The calls that are set aside while a thread's [handler](crate::runtime::handlers) makes its own, or another thread of its rank does.
 
-use super::{Current, Driver, or_abort};
+use super::{Current, Driver, Turn, or_abort};
 use crate::runtime::inside::BENEATH_HANDLER;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::worker::Adjourned;
 use lockclock_sys::channel::{Hints, State};
+use lockclock_sys::futex::Deadline;
+use std::time::Duration;
+
+/// How long a barrier stays aside for other threads.
+const ABSENCE: Duration = Duration::from_millis(2);
 
 pub(super) struct SetAside {
     call: Current,
     rest: Adjourned,
     mark: Option<State>,
+    /// When its thread may take it up, if it has made way for another.
+    due: Option<Deadline>,
 }
 
 impl Driver {
@@ -20,6 +27,27 @@ impl Driver {
     /// The number of the call in progress.
     pub fn current_call(&self) -> Option<u64> {
         self.current.as_ref().map(|call| call.number)
+    }
+
+    /// Lets other threads adjourn this call, if it is a barrier in progress. Tells whether that is new.
+    pub fn open_barrier(&mut self, number: u64) -> bool {
+        let call = self.current.as_mut().filter(|call| call.number == number && call.is_barrier);
+        let is_new = call.is_some_and(|call| !std::mem::replace(&mut call.is_open, true));
+        if is_new {
+            self.line.news().wake();
+        }
+        is_new
+    }
+
+    /// Whether this call has been set aside, and its own thread may go on with it.
+    pub(super) fn is_due(&self, number: u64) -> bool {
+        self.set_aside.iter().any(|it| it.call.number == number && it.due.is_none_or(Deadline::has_passed))
+    }
+
+    /// When a thread whose call another has set aside must look again. The call that is in its way may end with no reply.
+    pub(super) fn next_look(&self, turn: &Turn) -> Option<Deadline> {
+        let is_aside = |number| self.set_aside.iter().any(|it| it.call.number == number);
+        matches!(*turn, Turn::Begun(number) if is_aside(number)).then(|| Deadline::after(ABSENCE))
     }
 
     /// Goes on with this call, if it has been set aside and no other is in progress. Tells whether it has.
@@ -34,7 +62,7 @@ impl Driver {
     fn make_current(&mut self, number: u64) -> bool {
         let index = self.set_aside.iter().position(|it| it.call.number == number);
         let Some(index) = index.filter(|_| self.current.is_none()) else { return false };
-        let SetAside { call, rest, mark } = self.set_aside.remove(index);
+        let SetAside { call, rest, mark, .. } = self.set_aside.remove(index);
         if let Some(marks) = &mut self.marks {
             marks.take_up(mark, &mut self.line);
         }
@@ -52,7 +80,11 @@ impl Driver {
 
     pub(super) fn set_aside(&mut self, rest: Adjourned) {
         let call = self.current.take().expect("only a call is adjourned");
-        self.set_aside.push(SetAside { call, rest, mark: self.marks.as_mut().and_then(|it| it.set_aside()) });
+        let (mark, due) = (
+            self.marks.as_mut().and_then(|it| it.set_aside()),
+            call.is_open.then(|| Deadline::after(ABSENCE)),
+        );
+        self.set_aside.push(SetAside { call, rest, mark, due });
         self.memory.unseal_all();
     }
 
@@ -61,9 +93,10 @@ impl Driver {
         self.set_aside.iter().all(|it| it.rest.admits(call))
     }
 
-    /// Whether the caller is a handler that has interrupted the call in progress, or a rank's stand-in, and need not wait for that.
+    /// Whether the caller is a handler that has interrupted the call in progress, a rank's stand-in or a thread beside an open barrier, and need not wait for that.
     pub(super) fn may_adjourn_for(&self, call: &Call) -> bool {
         let is_handler = BENEATH_HANDLER.get() > 0 && self.current.as_ref().is_some_and(|it| it.is_programs);
-        (is_handler || self.is_between_others) && self.admits(call)
+        let is_open = self.current.as_ref().is_some_and(|it| it.is_open);
+        (is_handler || is_open || self.is_between_others) && self.admits(call)
     }
 }

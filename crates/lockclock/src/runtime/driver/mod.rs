@@ -3,7 +3,7 @@
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
 //! for that, and made again by its owner. A thread's other waits are [adjourned](adjourning). A rank's fault is served beside a wait for
-//! a lock or a signal. Any other wait must end by itself.
+//! a lock or a signal. For a rank's other threads, a sleep makes way and a barrier is adjourned. Any other wait must end by itself.
 
 mod adjourning;
 mod mailbox;
@@ -77,7 +77,12 @@ struct Current {
     /// Its owner is the thread that takes the worker's interrupts.
     is_programs: bool,
     deadline: Option<Deadline>,
+    /// Its thread has been blocked in it for a while.
+    is_long: bool,
+    site: i32,
     is_barrier: bool,
+    /// It is a barrier that is adjourned for any other thread's call.
+    is_open: bool,
     /// A stand-in has given up pages during it, which other threads may need again.
     has_lost_pages: bool,
     is_passing: bool,
@@ -197,6 +202,24 @@ impl Driver {
         matches!(self.worker.stance(), Stance::Blocked { .. })
     }
 
+    pub fn make_way(&mut self) {
+        self.worker.make_way();
+    }
+
+    /// Whether this call is in progress, and was so when that was last asked.
+    pub fn is_long_wait(&mut self, number: u64) -> bool {
+        self.current
+            .as_mut()
+            .is_some_and(|call| call.number == number && std::mem::replace(&mut call.is_long, true))
+    }
+
+    /// Tells the node whether this call `may_end` though all workers are blocked.
+    pub fn show_wait(&mut self, number: u64, may_end: bool) {
+        if let Some(call) = self.current.as_ref().filter(|call| call.number == number) {
+            self.line.show(Hints { has_deadline: may_end || call.deadline.is_some(), site: call.site });
+        }
+    }
+
     pub fn has_private_stores(&self) -> bool {
         self.worker.has_private_stores(&self.memory)
     }
@@ -243,6 +266,12 @@ impl Driver {
             {
                 self.worker.adjourn(call, &mut self.memory);
             }
+            if match *turn {
+                Turn::Waiting(..) => true,
+                Turn::Begun(number) => self.is_due(number),
+            } {
+                self.worker.make_way();
+            }
             let flushed = or_abort(self.exchange());
             match *turn {
                 Turn::Waiting(ref call, None) if self.current.is_none() && self.would_stall_atomic(call) => {
@@ -279,7 +308,7 @@ impl Driver {
                 // That may have asked for the call to be adjourned.
                 Turn::Waiting(..) if self.worker.has_requests() => continue,
                 Turn::Waiting(..) => self.wait_behind(),
-                Turn::Begun(number) if self.take_up(number) => continue,
+                Turn::Begun(number) if self.is_due(number) && self.take_up(number) => continue,
                 // A call is not over while the node lacks part of it: nobody would send the rest.
                 Turn::Begun(number) if flushed => {
                     if let Some(index) = self.finished.iter().position(|&(done, _)| done == number) {
@@ -298,10 +327,9 @@ impl Driver {
                 None if self.spin(|driver| driver.line.has_news()) => {}
                 None => ticket = Some(self.line.news().ticket()),
                 Some(ticket) => {
-                    return Progress::Sleep(
-                        ticket,
-                        self.current.as_ref().and_then(|c| c.deadline.or(c.complaint)),
-                    );
+                    let end = self.current.as_ref().and_then(|c| c.deadline.or(c.complaint));
+                    let ends = end.into_iter().chain(self.next_look(turn));
+                    return Progress::Sleep(ticket, ends.min_by_key(|it| it.left()));
                 }
             }
         }
@@ -418,7 +446,8 @@ impl Driver {
         if let Some(marks) = &mut self.marks {
             marks.begin(&call, &mut self.line);
         }
-        self.line.show(Hints { has_deadline: deadline.is_some(), site: hints::take_site() });
+        let site = hints::take_site();
+        self.line.show(Hints { has_deadline: deadline.is_some(), site });
         // An interrupt may come at any moment.
         if !matches!(call, Call::Alive(_)) {
             self.line.forget_parting();
@@ -427,7 +456,10 @@ impl Driver {
             number: self.begun,
             is_programs: inside::IS_INTERRUPTIBLE.get(),
             deadline,
+            is_long: false,
+            site,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
+            is_open: false,
             has_lost_pages: false,
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
             is_join: matches!(call, Call::Ask(Question::Join(_))),
@@ -452,7 +484,7 @@ impl Driver {
             Call::Ask(Question::Join(_)) => return Some(LEAST_WAIT),
             _ if !inside::holds_handlers() => {}
             Call::Lock(_) => self.asked_for_lock = Some(Instant::now()),
-            Call::Wait { .. } => {
+            Call::Wait { .. } | Call::Sleep(_) => {
                 let took = self.asked_for_lock.take().map_or(Duration::ZERO, |asked| asked.elapsed());
                 return Some(LEAST_WAIT.max(took * WAIT_PER_TURN));
             }

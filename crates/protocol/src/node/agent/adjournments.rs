@@ -23,7 +23,7 @@ impl Agent {
                 client.place = self.locks.place_of(worker, lock).map(|place| (lock, place));
                 self.locks.withdraw(worker, lock);
             }
-            Task::Sleep | Task::AwaitBytes(_) => {}
+            Task::Sleep(_) | Task::AwaitBytes(_) => {}
             Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
             | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => {
                 return *sequel = Sequel::Refuse(Refusal::Busy);

@@ -9,7 +9,7 @@ use crate::types::call::{Barrier, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::{Done, Release, Request, Within, WriteBack};
-use crate::{LockId, WorkerId};
+use crate::{LockId, WaitId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Clock, Page, PageDiff, PageMap, Stamp};
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -56,9 +56,9 @@ pub(crate) enum Task {
     Publishing(Sequel),
     /// For its pending requests, after which it is answered.
     PendingRequests,
-    Sleep,
+    Sleep(WaitId),
     /// For its pending requests, one of which takes it out of a condition variable's queue.
-    Dequeue,
+    Dequeue(WaitId),
     /// For its pending requests, before this goes to the registry.
     Question(Question),
     /// For the registry, or for a mesh.
@@ -140,7 +140,7 @@ pub(super) const LONG_SLEEP: u32 = (Duration::from_secs(1).as_micros() / TICK.as
 impl Client {
     /// Whether it waits for another worker in a way that the registry does not know of.
     pub fn is_newly_asleep(&self) -> bool {
-        matches!(self.task, Task::Sleep | Task::Acquire(_)) && self.slept < LONG_SLEEP
+        matches!(self.task, Task::Sleep(_) | Task::Acquire(_)) && self.slept < LONG_SLEEP
     }
 
     /// The barrier at which it has arrived, unless that has been answered.

@@ -17,7 +17,7 @@ impl Agent {
             Message::PageUser(block, message) => self.pages.expects(from, *block, message),
             Message::Discard(worker, message) => self.discards.expects(from, *worker, message, cx),
             Message::Done(request_id) => cx.pending.has(*request_id),
-            Message::Wake(worker) => is_known(worker),
+            Message::Wake(worker, _) => is_known(worker),
             Message::FromCoordinator(FromCoordinator::Answers(answers)) => {
                 answers.iter().all(|(worker, ..)| is_known(worker))
             }
@@ -53,8 +53,8 @@ impl Agent {
             | Message::Interrupt(..)
             | Message::Interrupted(_)
             | Message::Reservation(_) => self.handle_ordering(from, message, cx),
-            Message::Wake(worker) => {
-                self.clients.of(worker).waiter.handle_wake();
+            Message::Wake(worker, wait) => {
+                self.clients.of(worker).waiter.handle_wake(wait);
                 self.advance(worker, cx);
             }
             Message::Done(request_id) => self.handle_done(request_id, cx),
@@ -87,8 +87,8 @@ impl Agent {
             }
             return;
         }
-        if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request {
-            self.clients.of(worker).waiter.handle_enqueued(cond);
+        if let Message::Cond(_, cond, ToCondHome::Enqueue(_, wait)) = request {
+            self.clients.of(worker).waiter.handle_enqueued(cond, wait);
         }
         if cx.pending.count(worker) == 0 {
             self.locks.finish_write_backs(worker);

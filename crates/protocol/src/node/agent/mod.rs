@@ -140,7 +140,7 @@ impl Agent {
         }
         self.clients.of(worker).backlog.retain(Request::is_posted);
         self.locks.revoke_bias(worker, cx);
-        self.clients.of(worker).waiter.dequeue(worker, cx);
+        self.clients.of(worker).waiter.dequeue_all(worker, cx);
         self.seating.handle_exit(worker, &*cx.image);
         self.arrivals.forget(worker);
         self.ordering.forget(worker, cx);
@@ -291,11 +291,13 @@ impl Agent {
             Task::PendingRequests if is_answered => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::Sleep if self.clients.of(worker).waiter.should_wake() => {
-                self.clients.of(worker).waiter.dequeue(worker, cx);
-                return Continue(Task::Dequeue);
+            Task::Sleep(wait) if self.clients.of(worker).waiter.should_wake(wait) => {
+                self.clients.of(worker).waiter.dequeue(worker, wait, cx);
+                return Continue(Task::Dequeue(wait));
             }
-            Task::Dequeue if is_answered => (self.clients.of(worker).waiter.end_wait(), Done::default()),
+            Task::Dequeue(wait) if is_answered => {
+                (self.clients.of(worker).waiter.end_wait(wait), Done::default())
+            }
             Task::Wake(outcome) if self.meshes.may_run(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);

@@ -9,7 +9,7 @@ use crate::types::call::{Access, Answer, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::request::{Done, Request, WriteBack};
 use crate::wire::{Message, ToCondHome};
-use crate::{CondId, WorkerId};
+use crate::{CondId, WaitId, WorkerId};
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
@@ -95,11 +95,11 @@ impl Agent {
                 client.task = Task::Store(pages);
             }
             Request::Release(release) => self.release(worker, release, cx),
-            Request::Enqueue(cond) => {
-                client.waiter.begin_wait(cond);
-                self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker), cx);
+            Request::Enqueue(cond, wait) => {
+                client.waiter.begin_wait(cond, wait);
+                self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker, wait), cx);
             }
-            Request::Sleep => client.task = Task::Sleep,
+            Request::Sleep(wait) => client.task = Task::Sleep(wait),
             Request::Signal { cond, all } => {
                 self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx)
             }
@@ -182,9 +182,9 @@ impl Agent {
                 *sequel = Sequel::Refuse(Refusal::TimedOut)
             }
             Task::AwaitBytes(_) => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
-            Task::Sleep => {
-                self.clients.of(worker).waiter.dequeue(worker, cx);
-                self.clients.of(worker).task = Task::Dequeue;
+            Task::Sleep(wait) => {
+                self.clients.of(worker).waiter.dequeue(worker, wait, cx);
+                self.clients.of(worker).task = Task::Dequeue(wait);
             }
             Task::Question(Question::Join(thread)) | Task::Answer(Question::Join(thread)) => {
                 self.clients.of(worker).task = Task::Question(Question::TryJoin(thread))
@@ -208,8 +208,8 @@ impl Agent {
             Request::Release(it) if it.is_posted && (it.keep || !cx.job.runs_ahead()) => false,
             Request::Release(release) => holds(release.lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
-            Request::Enqueue(_) => !client.waiter.is_waiting(),
-            Request::Sleep => client.waiter.is_waiting(),
+            Request::Enqueue(_, wait) => !client.waiter.is_waiting(*wait),
+            Request::Sleep(wait) => *wait != WaitId::default() || client.waiter.is_waiting(*wait),
             Request::Arrive { .. } => client.adjourned.is_none(),
             Request::AwaitTeam { .. } => client.adjourned.is_some(),
             _ => true,

@@ -181,7 +181,9 @@ impl Agent {
         self.ordering.writers.take_up(|worker, want| {
             match self.clients.get(worker).filter(|it| it.exit.is_none()) {
                 Some(Client { task: Task::Acquire(lock), .. }) => want.lock == Some(*lock),
-                Some(Client { task: Task::Sleep | Task::Question(_) | Task::Answer(_), .. }) | None => true,
+                Some(Client { task: Task::Sleep(_) | Task::Question(_) | Task::Answer(_), .. }) | None => {
+                    true
+                }
                 Some(_) => false,
             }
         });
