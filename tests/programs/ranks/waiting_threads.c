@@ -225,6 +225,14 @@ static void a_thread_that_waits_can_be_cancelled(void) {
     pthread_t waiter = start(await_post, NULL);
     OK(sem_post(&boxes[rank]->has_come));
     EQUAL(join(waiter), 0);
+    /* A wait for a mutex is no cancellation point, even once it has lasted for over a second. */
+    BARRIER();
+    if (rank == 1) lock(&shared->first);
+    BARRIER();
+    if (rank == 1) sleep(2), unlock(&shared->first);
+    waiter = start(await_signal, NULL);
+    OK(pthread_cancel(waiter));
+    EQUAL(join(waiter), PTHREAD_CANCELED);
     BARRIER();
 }
 

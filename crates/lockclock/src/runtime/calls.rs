@@ -107,7 +107,8 @@ fn look_to_other_threads(turn: &Turn) {
         turns::leave_to_others();
     }
     if with_driver(|driver| driver.is_long_wait(number)) {
-        let may_end = census::may_another_go_on();
+        // It closes files, at which libc would act.
+        let may_end = cancellation::put_off(|_| census::may_another_go_on());
         with_driver(|driver| driver.show_wait(number, may_end));
     }
 }

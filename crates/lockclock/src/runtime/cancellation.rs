@@ -1,4 +1,4 @@
-//! Makes a rank's waits in a region cancellation points. libc would never act within one, since it makes none of libc's calls.
+//! Makes a rank's waits in a region cancellation points. libc must not act within one, where the mutex is not held.
 //!
 //! Why none is missed. A thread is listed before it asks libc whether it is cancelled, and libc is told before the list is.
 
@@ -25,11 +25,13 @@ fn waiting<T>(work: impl FnOnce(&mut BTreeMap<pthread_t, bool>) -> T) -> T {
     privately(|| work(&mut WAITING.lock().expect("never poisoned")))
 }
 
-fn is_enabled() -> bool {
+/// Runs `work` where libc acts on no cancellation, and tells it whether libc otherwise would.
+pub(super) fn put_off<T>(work: impl FnOnce(bool) -> T) -> T {
     let mut state = DISABLED;
     pthread_setcancelstate(DISABLED, &mut state);
+    let result = work(state == ENABLED);
     pthread_setcancelstate(state, &mut 0);
-    state == ENABLED
+    result
 }
 
 /// Runs `wait`, which gives 0 or an error. A cancellation ends it as a deadline would, and is acted on unless it has succeeded.
@@ -37,13 +39,13 @@ fn is_enabled() -> bool {
 /// # Safety
 /// The thread may be unwound from here, so no frame of Rust's above may have anything to drop.
 pub unsafe fn point(wait: impl FnOnce() -> c_int + Copy) -> c_int {
-    if !census::may_be_several() || !is_enabled() {
+    if !census::may_be_several() || !put_off(|is_enabled| is_enabled) {
         return wait();
     }
     waiting(|it| it.insert(pthread_self(), false));
     // SAFETY: the caller's promise.
     unsafe { pthread_testcancel() };
-    let error = wait();
+    let error = put_off(|_| wait());
     if waiting(|it| it.remove(&pthread_self())) == Some(true) && error != 0 {
         // SAFETY: as above.
         unsafe { pthread_testcancel() };
