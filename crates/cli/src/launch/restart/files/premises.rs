@@ -54,7 +54,9 @@ pub fn gather(
         for (name, target) in now {
             let is_others = || !childrens.contains_key(&name) && !has_turned(&own, &name);
             let read = path::absolute(&name).ok().and_then(|it| read.get(&*it).copied());
-let old = read.or(earlier.targets.get(name.as_os_str())).filter(|&it| *it != target.path && is_others());
+            let old = read
+                .or(earlier.targets.get(name.as_os_str()))
+                .filter(|&it| *it != target.path && is_others());
             let target = old.cloned().unwrap_or(target.path.into());
             premises.targets.insert(name.into(), target);
         }

@@ -1,1 +1,0 @@
-../../../programs/libraries/product.c
