@@ -47,4 +47,4 @@ ThreadSanitizer's pass can be limited to atomics, but then misses `volatile`. So
 ## Inline functions
 
 A marked library's call of `std::atomic::load` can bind to a trusted library's plain copy. Making inline functions `protected` stops that, but an executable that is not position-independent then fails to link, with GNU ld and lld.
-`-Bsymbolic-functions` would stop programs replacing any function. So such a library is linked a second time, with a `--dynamic-list` of all its other symbols.
+`-Bsymbolic-functions` would stop programs replacing any function. So such a library was linked a second time, with a `--dynamic-list` of all its other symbols, until [that proved to give a function two addresses](bugs/libraries-marked_library_has_its_own_address_for_an_inline_function.md).

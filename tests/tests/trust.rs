@@ -130,6 +130,25 @@ fn unknown_code_that_is_loaded_in_mid_run_passes_messages_in_order() {
     );
 }
 
+#[test]
+fn a_pointer_to_a_trusted_copy_of_an_inline_function_makes_the_job_strict_only_if_that_has_atomics() {
+    if !installed(&["c++"]) {
+        return;
+    }
+    let (sandbox, source) = (Sandbox::new(), "tests/programs/trust/inline_copies.cpp");
+    let trusted = sandbox.compile_plain(source, &[SHARED, &["-DTRUSTED"]].concat());
+    fs::rename(trusted, sandbox.path("libtrusted.so")).unwrap();
+    let run = |flags: &[&str]| {
+        let marked = sandbox.compile_marked(source, &[SHARED, flags].concat());
+        fs::rename(marked, sandbox.path("libmarked.so")).unwrap();
+        sandbox.compile_marked(source, &["-ltrusted", "-lmarked", "-Wl,-rpath,$ORIGIN"]);
+        sandbox.run("run --trust libtrusted.so -- ./inline_copies")
+    };
+    assert_not_strict(run(&["-DREAD=read_flag"]));
+    assert_strict(run(&["-DREAD=opaque(read_flag)"]), "_Z9read_flagRSt6atomicIiE");
+    assert_strict(run(&["-DREAD=in_data", "-DIN_DATA=relay"]), "_Z5relayRSt6atomicIiE");
+}
+
 /// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.
 fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
     let sandbox = with_caller();

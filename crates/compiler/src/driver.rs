@@ -1,5 +1,6 @@
 //! Finds the user's compiler, and runs it in the way of its family.
 
+use crate::own_options::OwnOptions;
 use crate::step::{self, Step};
 use crate::{clang, gcc};
 use anyhow::{Context, bail};
@@ -11,8 +12,6 @@ use std::process::Stdio;
 
 /// Counts the wrappers above a process, for the compiler that one runs may be a wrapper again.
 const DEPTH_VARIABLE: &str = "LOCKCLOCK_WRAPPER_DEPTH";
-const ATOMIC_VOLATILE: &str = "-fatomic-volatile";
-const PLAIN_VOLATILE: &str = "-fno-atomic-volatile";
 
 /// Which of the user's compilers is wrapped.
 #[derive(Clone, Copy)]
@@ -62,15 +61,16 @@ fn found(name: &str) -> Option<PathBuf> {
 pub fn wrap(language: Language, arguments: Vec<OsString>, library: Option<&Path>) -> anyhow::Result<u8> {
     let depth = env::var(DEPTH_VARIABLE).ok().and_then(|depth| depth.parse().ok()).unwrap_or(0);
     let mut compiler = language.compiler(depth)?.with_variable(DEPTH_VARIABLE, (depth + 1).to_string());
-    let mut call = compiler.with(arguments);
     if depth > 0 {
-        return step::exit_status(call.run());
+        return step::exit_status(compiler.with(arguments).run());
     }
 
-    let is_own = |argument: &OsString| argument == ATOMIC_VOLATILE || argument == PLAIN_VOLATILE;
-    let atomic_volatile = call.arguments.iter().rfind(|it| is_own(it)).is_none_or(|it| it == ATOMIC_VOLATILE);
-    call.arguments.retain(|argument| !is_own(argument));
-    compiler.arguments.retain(|argument| !is_own(argument));
+    let mut own = OwnOptions::new();
+    compiler.arguments = own.take(&compiler.arguments)?;
+    let call = compiler.with(own.take(&arguments)?);
+    // Only a call that goes through the PLT can be told from the taking of an address: see `link::binding`.
+    let call = call.with(call.has("-fno-plt").then_some("-fplt"));
+    let atomic_volatile = own.atomic_volatile;
 
     let [variable, ..] = language.names();
     let version =

@@ -3,7 +3,7 @@
 //! Locked instructions are no obstacle, since the runtime finds those in the machine code. What cannot be read here is one.
 
 use crate::step::{self, Step};
-use crate::{notes, text};
+use crate::{notes, tally, text};
 use std::path::Path;
 
 /// Instructions that old assemblers lacked, and that headers therefore give as bytes: `pause`, `rdtsc`, `rdtscp`, `cpuid`, `xgetbv`.
@@ -11,6 +11,11 @@ const HARMLESS_BYTES: [&str; 5] = ["0xf3,0x90", "0x0f,0x31", "0x0f,0x01,0xf9", "
 
 /// Runs an assembler, whose last argument is its source, and gives the object a note if the source has none.
 pub fn assemble(assembler: &Step) -> anyhow::Result<()> {
+    assemble_with_note(assembler)?;
+    tally::fill_in(assembler.value("-o"))
+}
+
+fn assemble_with_note(assembler: &Step) -> anyhow::Result<()> {
     let is_output = |path: &Path| assembler.value("-o") == Some(path);
     let last = assembler.arguments.last().map(Path::new);
     let Some(source) = last.filter(|&it| !is_output(it) && (it.is_file() || it == text::STANDARD_STREAM))

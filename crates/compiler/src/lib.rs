@@ -24,7 +24,9 @@ mod header;
 mod link;
 mod notes;
 mod orders;
+mod own_options;
 mod step;
+mod tally;
 mod text;
 
 pub use driver::{Language, wrap};

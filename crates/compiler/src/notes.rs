@@ -5,9 +5,9 @@ use lockclock_marking::note::{self, Unmarked};
 /// Stands for the note in an object of LLVM's bitcode, where only the names of symbols can be read without LLVM.
 pub const BITCODE_SYMBOL: &str = "lockclock.marked";
 
-/// An ELF note of ours that lists `parts`.
-pub fn bytes(kind: u32, parts: &[Unmarked]) -> Vec<u8> {
-    let (name, descriptor) = (format!("{}\0", note::OWNER).into_bytes(), note::encode(parts));
+/// An ELF note of ours.
+pub fn bytes(kind: u32, descriptor: &[u8]) -> Vec<u8> {
+    let (name, descriptor) = (format!("{}\0", note::OWNER).into_bytes(), descriptor.to_vec());
     let mut bytes = [name.len() as u32, descriptor.len() as u32, kind].map(u32::to_le_bytes).concat();
     for field in [name, descriptor] {
         bytes.extend(field);
@@ -17,8 +17,8 @@ pub fn bytes(kind: u32, parts: &[Unmarked]) -> Vec<u8> {
 }
 
 /// The same, in a section that is loaded, which `strip` and `--gc-sections` therefore keep.
-pub fn assembly(kind: u32, parts: &[Unmarked]) -> String {
-    let numbers: Vec<String> = bytes(kind, parts).iter().map(u8::to_string).collect();
+pub fn assembly(kind: u32, descriptor: &[u8]) -> String {
+    let numbers: Vec<String> = bytes(kind, descriptor).iter().map(u8::to_string).collect();
     format!("{SECTION}\n\t.balign 4\n\t.byte {}\n\t.popsection\n", numbers.join(","))
 }
 
@@ -38,5 +38,10 @@ pub fn for_object(source: &str, obstacle: Option<String>) -> String {
              or run with `--trust {input}` if it hands nothing between threads that way"
         );
     }
-    assembly(note::OBJECT, part.as_slice())
+    assembly(note::OBJECT, &note::encode(part.as_slice())) + &blank_tally()
+}
+
+/// What goes with each of those, to be [filled in](crate::tally::fill_in).
+pub fn blank_tally() -> String {
+    assembly(note::TALLY, &crate::tally::BLANK)
 }

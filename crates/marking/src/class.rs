@@ -36,6 +36,13 @@ pub enum Unknown {
     File(String),
     /// These inputs of the file at this path. There is at least one.
     Parts(String, Vec<Unmarked>),
+    /// A trusted file's plain copy of an inline function with atomics, which marked code may call through a pointer.
+    InlineCopy {
+        /// The file.
+        path: String,
+        /// The function.
+        symbol: String,
+    },
     /// What the program has generated.
     Generated,
 }
@@ -80,6 +87,9 @@ impl fmt::Display for Unknown {
     fn fmt(&self, text: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::File(path) => write!(text, "{path} is neither marked nor trusted"),
+            Self::InlineCopy { path, symbol } => {
+                write!(text, "{path} gives marked code its unmarked copy of the inline function {symbol}")
+            }
             Self::Generated => write!(text, "generated code is neither marked nor trusted"),
             Self::Parts(path, parts) => {
                 let Unmarked { input, reason } = &parts[0];
@@ -117,6 +127,7 @@ impl Unknown {
         };
         let (rebuild, name) = match self {
             Self::Generated => ("compile it ahead of time", GENERATED.into()),
+            Self::InlineCopy { symbol, .. } => ("rebuild it", symbol.clone()),
             Self::Parts(_, parts) if parts.len() <= MAX_NAMES => ("rebuild it", inputs(parts).join(",")),
             Self::File(path) | Self::Parts(path, _) => ("rebuild it", own_name(path)),
         };

@@ -1,6 +1,6 @@
 //! The ELF notes that `lockclock cc` leaves in what it builds.
 //!
-//! Each note's descriptor lists the code whose atomics the runtime cannot see. Code is marked if that list is empty.
+//! The descriptor of an object's note, or of a verdict, lists the code whose atomics the runtime cannot see. Code is marked if that list is empty.
 
 use object::elf::FileHeader64;
 use object::read::elf::{FileHeader, NoteIterator, ProgramHeader, SectionHeader};
@@ -8,7 +8,7 @@ use object::{LittleEndian, ReadRef};
 
 type Elf = FileHeader64<LittleEndian>;
 
-/// The name of both notes' owner.
+/// The name of all these notes' owner.
 pub const OWNER: &str = "lockclock";
 
 /// The type of the note in each object file. It survives a link with unmarked objects, so it proves nothing of a linked file.
@@ -16,6 +16,12 @@ pub const OBJECT: u32 = 1;
 
 /// The type of the one note that is written for a whole link, once all its inputs have been checked. It lies in a `PT_NOTE` segment.
 pub const VERDICT: u32 = 2;
+
+/// The type of a note that says how much code an object was made with.
+pub const TALLY: u32 = 3;
+
+/// The type of an empty note in an object whose code GCC will make during the link. It has `volatile` accesses that are to become calls.
+pub const ATOMIC_VOLATILE: u32 = 4;
 
 /// A part of a file that may synchronise by plain loads and stores.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,28 +66,33 @@ pub fn verdict_in_segments<'a>(segments: impl IntoIterator<Item = (&'a [u8], u64
 
 /// What each of the [`OBJECT`] notes of a file lists. `None` if it is damaged.
 pub fn of_objects<'a>(file: impl ReadRef<'a>) -> Option<Vec<Vec<Unmarked>>> {
+    Some(descriptors(file, OBJECT)?.into_iter().map(decode).collect())
+}
+
+/// The descriptors of the notes of one type in a file's sections.
+pub fn descriptors<'a>(file: impl ReadRef<'a>, kind: u32) -> Option<Vec<&'a [u8]>> {
     let sections = Elf::parse(file).ok()?.section_headers(LittleEndian, file).ok()?;
-    listed(sections.iter().filter_map(|section| section.notes(LittleEndian, file).transpose()), OBJECT)
+    listed(sections.iter().filter_map(|section| section.notes(LittleEndian, file).transpose()), kind)
 }
 
 fn listed<'a>(
     places: impl Iterator<Item = object::Result<NoteIterator<'a, Elf>>>,
     kind: u32,
-) -> Option<Vec<Vec<Unmarked>>> {
+) -> Option<Vec<&'a [u8]>> {
     let mut lists = Vec::new();
     for notes in places {
         for note in notes.ok()? {
             let note = note.ok()?;
             if note.name() == OWNER.as_bytes() && note.n_type(LittleEndian) == kind {
-                lists.push(decode(note.desc()));
+                lists.push(note.desc());
             }
         }
     }
     Some(lists)
 }
 
-fn joined(lists: Vec<Vec<Unmarked>>) -> Option<Vec<Unmarked>> {
-    (!lists.is_empty()).then(|| lists.concat())
+fn joined(lists: Vec<&[u8]>) -> Option<Vec<Unmarked>> {
+    (!lists.is_empty()).then(|| lists.into_iter().flat_map(decode).collect())
 }
 
 #[cfg(test)]

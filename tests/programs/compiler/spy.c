@@ -71,3 +71,13 @@ SIZE(4, uint32_t)
 SIZE(8, uint64_t)
 
 void atomic_thread_fence(int order) { note(0, order); }
+
+static int empty_stores;
+
+DEFINE(void, __atomic_store, size_t bytes, void *at, void *value, int order) { note(at, order), empty_stores += !bytes; }
+
+int edges(void) {
+    int since_last_asked = empty_stores;
+    empty_stores = 0;
+    return since_last_asked;
+}

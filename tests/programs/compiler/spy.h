@@ -9,6 +9,8 @@ extern void *remote;
 /* How many of those have been called since this was last asked, and with what memory order the last. */
 int calls(void);
 int last_order(void);
+/* How many of them were stores of no bytes, since this was last asked. */
+int edges(void);
 /* Whether unwinding from the last one led to this return address. */
 int last_came_through(void *caller);
 #ifdef __cplusplus

@@ -6,7 +6,10 @@ use lockclock_tests::installed;
 for_both_families!(
     atomics_fences_and_volatile_are_calls,
     so_they_are_in_cxx,
+    an_assignment_to_a_whole_volatile_object_is_seen,
+    so_is_a_volatile_member_of_a_returned_object,
     volatile_stays_plain_when_asked,
+    a_response_file_may_ask_for_that,
     a_library_keeps_to_its_own_inline_functions,
 );
 
@@ -68,6 +71,79 @@ fn so_they_are_in_fortran() {
         is_seen(&project, "fc -O0 -fopenmp flags.f90");
         is_seen(&project, "fc -O3 -fopenmp -flto flags.f90");
     }
+}
+
+#[test]
+fn a_fortran_file_is_unknown_if_gfortran_hides_a_volatile_access() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let project = Project::new(Family::Gcc);
+    let build = |flags: &str, body: &str| {
+        let module = "module board; integer :: plain, near; integer, volatile :: flag, flags(500)
+            integer, volatile, allocatable :: done(:); integer, volatile, pointer :: far
+            type box; integer :: part; integer, allocatable :: parts(:); end type; type(box), volatile :: whole; end";
+        project.write("tell.f90", &format!("{module}\nsubroutine tell(n); use board; {body}; end"));
+        project.shell(&format!("lockclock fc {flags} -fopenmp -shared -fPIC tell.f90")).success();
+        project.unmarked("a.out").unwrap()
+    };
+    for hidden in [
+        "done(n) = 1",
+        "far = 1",
+        "volatile :: n; n = 1",
+        "whole%parts(n) = 1",
+        "volatile :: plain; plain = 1",
+        "integer, volatile :: own(n); own(1) = 1",
+        "character(4), volatile, save :: word; word = 'go'",
+        "associate (mine => flags(n)); mine = 1; end associate",
+        "integer, volatile :: own; call lend(own)\n!$omp parallel\nown = 1\n!$omp end parallel\ncontinue",
+    ] {
+        assert_eq!(build("-O2", hidden), ["tell.f90"], "{hidden}");
+    }
+    assert_eq!(build("-O2 -flto", "done(n) = 1"), ["tell.f90"]);
+    assert!(build("-fno-atomic-volatile", "done(n) = 1").is_empty());
+    let shown =
+        "integer, volatile :: own; flags = 0; flags(n) = flag; whole%part = plain; call lend(flag, flags(n))
+        !$omp parallel\nown = flag + near\n!$omp end parallel\nprint *, flag";
+    assert!(["-O0", "-O3 -g -fcheck=all"].iter().all(|flags| build(flags, shown).is_empty()));
+}
+
+fn an_assignment_to_a_whole_volatile_object_is_seen(project: &Project) {
+    project.shell(SPY).success();
+    for flags in ["-O0 -g", "-O2 -fPIC", "-Os", "-O2 -flto", "-O1 -mcmodel=large"] {
+        is_seen(project, &format!("cc {flags} blocks.c"));
+    }
+}
+
+fn so_is_a_volatile_member_of_a_returned_object(project: &Project) {
+    if installed(&["c++"]) {
+        project.shell(SPY).success();
+        ["-O0", "-O2"]
+            .iter()
+            .for_each(|level| is_seen(project, &format!("c++ -std=c++17 {level} returned.cpp")));
+    }
+}
+
+#[test]
+fn a_link_does_not_overrule_a_file_whose_volatile_is_atomic() {
+    let project = Project::new(Family::Gcc);
+    project.write("flag.c", "volatile int flag; int part(void) { flag = 1; return 7; }");
+    for (own, has_call) in [("-fatomic-volatile", true), ("-fno-atomic-volatile", false)] {
+        let script = format!(
+            "lockclock cc -flto -c main.c; lockclock cc -flto {own} -c flag.c
+            lockclock cc -flto -fno-atomic-volatile main.o flag.o; nm -D a.out"
+        );
+        assert_eq!(project.shell(&script).success().contains("__atomic_store_4"), has_call);
+        assert_eq!(project.unmarked("a.out"), Some(vec![]));
+    }
+}
+
+fn a_response_file_may_ask_for_that(project: &Project) {
+    project.write("flag.c", "TYPE flag; void set(void) { flag = sizeof WORD; }");
+    project.write("outer", r#"'-DTYPE=volatile int' @inner -DWORD=\"a\ #b\""#);
+    project.write("inner", "-O2\n-fno-atomic-volatile");
+    let assembly = project.shell("lockclock cc @outer -S -o - flag.c").success();
+    assert!(assembly.contains("$5, flag") && !assembly.contains("__atomic_store"), "{assembly}");
 }
 
 fn volatile_stays_plain_when_asked(project: &Project) {

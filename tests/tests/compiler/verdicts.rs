@@ -62,11 +62,15 @@ fn a_partial_link_hides_none(project: &Project) {
     project
         .shell("lockclock cc -c main.c part.c; $PLAIN -c part.c -o plain.o; strip -x plain.o -o bare.o")
         .success();
+    project.shell("echo '.globl part; part: movl $7, %eax; ret' | as --noexecstack -o nameless.o").success();
     for (joining, unmarked) in [
         ("lockclock cc -r main.o part.o", &[][..]),
         ("lockclock cc -r main.o plain.o", &["plain.o"]),
         ("ld -r main.o plain.o", &["both.o"]),
         ("ld -r main.o bare.o", &["both.o"]),
+        ("ld -r main.o part.o", &[]),
+        ("ld -r main.o nameless.o", &["both.o"]),
+        ("lockclock cc -r main.o -o first.o; ld -r first.o nameless.o", &["both.o"]),
     ] {
         project.builds(&format!("{joining} -o both.o; lockclock cc both.o"), unmarked);
     }

@@ -39,6 +39,14 @@ fn statics_initialisers_and_assembly_hand_data_over() {
 }
 
 #[test]
+fn an_assignment_to_a_whole_volatile_struct_hands_data_over() {
+    let program = marked("whole_note.c", &["-fatomic-volatile"]);
+    for options in ["", CONTINUE] {
+        program.compare(options, "").success();
+    }
+}
+
+#[test]
 fn openmps_atomic_reads_and_writes_hand_data_over() {
     marked("turns.c", &["-fopenmp"]).compare_under(EVERY_CONSISTENCY, "");
     if installed(&["gfortran"]) {

@@ -55,6 +55,12 @@ impl<'a> Calls<'a> {
         self.library("void", "atomic_thread_fence", &[("i32", &order.to_string())])
     }
 
+    /// A store of no bytes, by which the runtime is shown each end of a `volatile` copy to this address.
+    pub fn edge_of_block(&mut self, address: &str) -> String {
+        let (place, order) = (("i8*", address), crate::orders::VOLATILE_RELEASE.to_string());
+        self.library("void", "__atomic_store", &[("i64", "0"), place, place, ("i32", &order)])
+    }
+
     pub fn finish(self) -> String {
         self.definitions + &String::from_iter(self.declarations)
     }

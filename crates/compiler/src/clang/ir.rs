@@ -2,7 +2,7 @@
 
 use super::calls::{Access, Calls, Operation};
 use super::escapes::private_addresses;
-use super::syntax::{Instruction, names, size_of, type_of};
+use super::syntax::{Instruction, names, size_of, split_at_commas, type_of};
 use crate::orders::{self, ACQUIRE, SEQ_CST, VOLATILE_RELEASE};
 use crate::{handwritten, notes, text};
 use std::collections::HashSet;
@@ -22,10 +22,16 @@ pub fn mark(module: &str, atomic_volatile: bool) -> String {
         let mut replacement = None;
         if line.starts_with("define ") {
             let body = lines[index + 1..].split(|&line| line == "}").next().unwrap_or_default();
-            let has_volatile = body.iter().any(|line| line.contains(" volatile "));
+            let has_volatile =
+                body.iter().any(|line| line.contains(" volatile ") || block_target(line).is_some());
             private = if has_volatile { private_addresses(body) } else { HashSet::new() };
         } else if line.contains(" asm ") && line.starts_with("  ") {
             obstacle = obstacle.or_else(|| inline_obstacle(line));
+        } else if let Some(target) = block_target(line) {
+            if atomic_volatile && !is_own(target, &private) {
+                let edge = calls.edge_of_block(target);
+                replacement = Some(format!("  {edge}\n{line}\n  {edge}"));
+            }
         } else if regex!(r" (volatile|atomic|atomicrmw|cmpxchg|fence) ").is_match(line)
             && let Some(instruction) = Instruction::parse(line)
             && may_synchronise(&instruction, atomic_volatile, &private)
@@ -53,9 +59,18 @@ fn may_synchronise(instruction: &Instruction, atomic_volatile: bool, private: &H
         // The runtime takes each store for a release and each load for an acquire, so weaker fences add nothing.
         return instruction.opcode == "fence" && instruction.operands[0] == "seq_cst";
     };
-    let is_own =
-        address.contains("addrspace(257)") || names(address).last().is_some_and(|it| private.contains(it));
-    !is_own && (atomic_volatile || !is_only_volatile(instruction))
+    !is_own(address, private) && (atomic_volatile || !is_only_volatile(instruction))
+}
+
+fn is_own(address: &str, private: &HashSet<&str>) -> bool {
+    address.contains("addrspace(257)") || names(address).last().is_some_and(|it| private.contains(it))
+}
+
+/// Where a `volatile` copy or filling of a whole object stores, without its type.
+fn block_target(line: &str) -> Option<&str> {
+    let call =
+        regex!(r"^  call void @llvm\.mem(?:cpy|move|set)\S*\((?:ptr|i8\*) (?:align \d+ )?(.*), i1 true\)");
+    split_at_commas(call.captures(line)?.get(1)?.as_str()).first().copied()
 }
 
 fn is_only_volatile(instruction: &Instruction) -> bool {

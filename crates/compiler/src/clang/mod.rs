@@ -7,7 +7,7 @@ mod ir;
 mod syntax;
 
 use crate::step::{self, Step};
-use crate::{handwritten, header, link, text};
+use crate::{handwritten, header, link, tally, text};
 use anyhow::{Context, ensure};
 use std::io::{self, Write};
 use std::path::Path;
@@ -47,7 +47,7 @@ pub fn drive(
         } else if step.has("-cc1as") || regex!(r"(^|-)as$").is_match(&name) {
             handwritten::assemble(&step)?;
         } else if regex!(r"(^|-)(l?ld|mold)\b").is_match(&name) {
-            link::link(&step, &compiler.with(["-c", "-Qunused-arguments"]), library)?;
+            link::link(&step, &compiler.with(["-c", "-Qunused-arguments"]), library, None)?;
         } else {
             step.run()?;
         }
@@ -73,5 +73,6 @@ fn compile(step: &Step, scratch: &Path, atomic_volatile: bool) -> anyhow::Result
     let mut back = step.with_value("-x", "ir").with_value("-dependency-file", "/dev/null");
     back.arguments.retain(|argument| argument != "-discard-value-names");
     back.arguments.pop();
-    back.with([module]).run()
+    back.with([module]).run()?;
+    tally::fill_in(step.value("-o"))
 }

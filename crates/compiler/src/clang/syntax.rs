@@ -29,7 +29,7 @@ impl<'a> Instruction<'a> {
 }
 
 /// Splits at the commas that are in no brackets or quotes.
-fn split_at_commas(text: &str) -> Vec<&str> {
+pub fn split_at_commas(text: &str) -> Vec<&str> {
     let (mut depth, mut quoted) = (0, false);
     let parts = text.split(|letter| {
         quoted ^= letter == '"';

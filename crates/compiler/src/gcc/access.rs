@@ -2,6 +2,7 @@
 
 use super::escapes::Escapes;
 use crate::orders::{ACQUIRE, SEQ_CST, VOLATILE_RELEASE};
+use std::collections::HashSet;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Operation {
@@ -12,6 +13,8 @@ pub enum Operation {
     /// By libatomic's name for it, such as `fetch_add`.
     Update(&'static str),
     CompareExchange,
+    /// A store of no bytes, by which the runtime is shown each end of a `volatile` copy or filling of a whole object.
+    EdgeOfBlock,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +29,8 @@ pub struct Access {
 pub struct Scope<'a> {
     pub function: &'a str,
     pub escapes: &'a Escapes<'a>,
+    /// The `LINE:COLUMN` of each statement that has a `volatile` operand.
+    pub volatile_places: &'a HashSet<&'a str>,
     pub atomic_volatile: bool,
 }
 
@@ -49,7 +54,7 @@ impl Scope<'_> {
             let operand = &bracketed(rest)[head[0].len()..];
             // That is the alias set of atomic built-in functions.
             built_in |= operand.contains(" [-1 ");
-            // `BLK` is a fence, which the runtime finds in the machine code, or the copy of a whole array, which is never one access.
+            // `BLK` is a fence, which the runtime finds in the machine code, or a [block](Self::stores_block).
             if &head[1] != "BLK"
                 && !is_thread_local(operand)
                 && (built_in || self.is_shared_volatile(operand))
@@ -77,6 +82,23 @@ impl Scope<'_> {
             _ => VOLATILE_RELEASE,
         };
         Some(Access { operation, bytes, order })
+    }
+
+    /// If the instruction copies or fills a whole object at `%rdi` for a `volatile` assignment: an address within that afterwards.
+    pub fn stores_block(&self, rtl: &str, instruction: &str) -> Option<&'static str> {
+        let is_volatile = || {
+            let place = regex!(r#"":(\d+:\d+) "#).captures(rtl);
+            place.is_some_and(|place| self.volatile_places.contains(&place[1]))
+        };
+        if !self.atomic_volatile {
+            None
+        } else if instruction.starts_with("\trep") {
+            rtl.contains("(set (mem/v").then_some("-1(%rdi)")
+        } else {
+            let is_copy =
+                instruction.starts_with("\tcall") && regex!(r"[ _]mem(cpy|move|set) S1 ").is_match(rtl);
+            (is_copy && is_volatile()).then_some("(%rax)")
+        }
     }
 
     /// `operand` is an address, and then `[ALIAS_SET EXPRESSION+OFFSET SIZE ALIGNMENT ADDRESS_SPACE]`.

@@ -1,5 +1,6 @@
 //! Which local variables another thread could reach, going by GCC's dump of the optimised functions.
 
+use super::dumps;
 use std::collections::HashMap;
 
 /// Each function's text, by its name in assembly.
@@ -7,24 +8,23 @@ pub struct Escapes<'a>(HashMap<&'a str, &'a str>);
 
 impl<'a> Escapes<'a> {
     pub fn new(dump: &'a str) -> Self {
-        let named = dump.split("\n;; Function ").filter_map(|function| {
-            let (names, body) = function.split_once(", funcdef_no=")?;
-            Some((names.rsplit_once('(')?.1.trim_start_matches('*'), body))
-        });
-        Self(named.collect())
+        Self(dumps::functions(dump).collect())
     }
 
     /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame.
     pub fn is_private(&self, function: &str, expression: &str) -> bool {
         let Some(body) = self.0.get(function.strip_suffix(".cold").unwrap_or(function)) else { return false };
         let is_lent = |name| {
-            body.split('&').skip(1).any(|taken| taken.starts_with(name) && words(taken).next() == Some(name))
+            // A function that makes its result in place is given the address too.
+            let results =
+                body.lines().filter(|line| line.contains("[return slot optimization]")).map(str::trim_start);
+            let mut lent = body.split('&').skip(1).chain(results);
+            lent.any(|taken| taken.starts_with(name) && words(taken).next() == Some(name))
         };
         match regex!(r"^MEM.*\*\)(_\d+)").captures(expression) {
             // Variables that share a place lose their names to a pointer that the dump does not know. It may be any of them.
             Some(pointer) => {
-                let accesses = body.lines().filter(|line| line.contains("={v}") && !line.contains("CLOBBER"));
-                let mut operands = accesses.flat_map(|line| line.split("={v}"));
+                let mut operands = dumps::volatile_accesses(body).flat_map(|line| line.split("={v}"));
                 words(body).all(|word| *word != pointer[1])
                     && !operands.any(|it| it.contains('&') || variable(it).is_some_and(is_lent))
             }

@@ -5,17 +5,22 @@
 //! vector register, which slows down the other loops of the same function.
 
 use super::access::Scope;
+use super::dumps;
 use super::escapes::Escapes;
 use super::sites::Sites;
 use crate::{handwritten, notes, text};
 
-/// The assembly of a marked object, given the `listing` that `-dP` made.
-pub fn mark(listing: &str, escapes: &Escapes, atomic_volatile: bool) -> String {
+/// The assembly of a marked object, given the `listing` that `-dP` made, and the `dump` of its optimised functions, with their lines.
+/// An `obstacle` may have been found already.
+pub fn mark(listing: &str, dump: &str, atomic_volatile: bool, obstacle: Option<String>) -> String {
+    let volatile_places = &dumps::volatile_places(dump);
+    let statements =
+        dumps::volatile_accesses(dump).next().map(|_| dumps::without_places(dump)).unwrap_or_default();
     let mut marker = Marker {
-        scope: Scope { function: "", escapes, atomic_volatile },
+        scope: Scope { function: "", escapes: &Escapes::new(&statements), volatile_places, atomic_volatile },
         source: None,
         sites: Sites::default(),
-        obstacle: None,
+        obstacle: obstacle.map(|reason| (None, reason)),
         output: String::with_capacity(listing.len() / 2),
     };
     let mut rest = listing;
@@ -84,9 +89,14 @@ impl<'a> Marker<'a> {
     fn take_instruction(&mut self, part: &'a str) {
         let (rtl, code) = part.split_at(part.find("\n\t").map_or(part.len(), |end| end + 1));
         let code: Vec<&str> = code.lines().map(|line| line.split("\t#").next().unwrap_or(line)).collect();
-        if let Some(access) = self.scope.access(rtl, code.first().unwrap_or(&"")) {
+        let first = code.first().unwrap_or(&"");
+        let (access, block) = (self.scope.access(rtl, first), self.scope.stores_block(rtl, first));
+        if access.is_some() || block.is_some() {
             if let [instruction] = code[..]
-                && let Some(site) = self.sites.replace(instruction, access)
+                && let Some(site) = match access {
+                    Some(access) => self.sites.replace(instruction, access),
+                    None => block.and_then(|afterwards| self.sites.surround(instruction, afterwards)),
+                }
             {
                 return self.output += &site;
             }

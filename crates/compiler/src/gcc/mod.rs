@@ -1,14 +1,18 @@
 //! GCC, whose driver runs each of its steps through this command when it is given `-wrapper`.
 
 mod access;
+mod dumps;
 mod escapes;
+mod fortran;
 mod listing;
 mod sites;
 mod thunks;
 
 use crate::step::{self, Step};
-use crate::{handwritten, header, link, text};
+use crate::{handwritten, header, link, notes, text};
 use anyhow::Context;
+use dumps::Dump;
+use lockclock_marking::note;
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::Path;
@@ -49,39 +53,61 @@ fn own_command() -> io::Result<String> {
 pub fn run_step(words: Vec<OsString>, library: Option<&Path>) -> anyhow::Result<u8> {
     let step = Step::from_words(words).context("the compiler named no step to run")?;
     step::exit_status(match text::file_name(&step.program).rsplit('-').next() {
-        Some("cc1" | "cc1plus") => compile(&step, true),
-        Some("f951" | "lto1") => compile(&step, false),
+        Some("cc1" | "cc1plus") => compile(&step, Input::C),
+        Some("f951") => compile(&step, Input::Fortran),
+        Some("lto1") => compile(&step, Input::Objects),
         Some("as") => handwritten::assemble(&step),
         Some("collect2" | "ld") => link(step, library),
         _ => step.run(),
     })
 }
 
-fn compile(step: &Step, reads_headers: bool) -> anyhow::Result<()> {
+/// What a compiler proper reads.
+#[derive(PartialEq)]
+enum Input {
+    /// Or C++.
+    C,
+    Fortran,
+    /// Those of `-flto`.
+    Objects,
+}
+
+fn is_volatile_atomic() -> bool {
+    env::var_os(VOLATILE_VARIABLE).is_none_or(|value| value != "false")
+}
+
+fn compile(step: &Step, input: Input) -> anyhow::Result<()> {
     let scratch = step::scratch()?;
     // Intel's syntax is not rewritten, so GCC must make the calls.
     let mut step = step.with(step.has("-masm=intel").then_some("-fno-inline-atomics"));
-    if reads_headers {
+    if input == Input::C {
         step = step.with(["-idirafter".into(), header::folder(scratch.path())?]);
     }
     let makes_no_code =
         step.has("-E") || step.has("-fsyntax-only") || step.joined_value("--output-pch").is_some();
     let Some(output) = step.value("-o").filter(|_| !makes_no_code) else { return step.run() };
 
-    let (listing, dump) = (scratch.path().join("listing.s"), scratch.path().join("dump"));
-    let mut dump_option = OsString::from("-fdump-tree-optimized=");
-    dump_option.push(&dump);
-    step.with_value("-o", &listing).with(["-dP".into(), dump_option]).run()?;
+    let (listing, atomic_volatile) = (scratch.path().join("listing.s"), is_volatile_atomic());
+    let (late, late_option) = Dump::new(scratch.path(), "optimized-lineno");
+    let (early, early_option) = Dump::new(scratch.path(), "ssa");
+    let needs_early = atomic_volatile && (input == Input::Fortran || step.joined_value("-flto").is_some());
+    step.with_value("-o", &listing)
+        .with(["-dP".into(), late_option])
+        .with(needs_early.then_some(early_option))
+        .run()?;
     if !listing.exists() {
         // It was only asked for help.
         return Ok(());
     }
-    let atomic_volatile = env::var_os(VOLATILE_VARIABLE).is_none_or(|value| value != "false");
-    let dump = if dump.exists() { text::read(&dump)? } else { String::new() };
-    text::write(
-        output,
-        &listing::mark(&text::read(&listing)?, &escapes::Escapes::new(&dump), atomic_volatile),
-    )
+    let (listing, early) = (text::read(&listing)?, early.read()?);
+    let obstacle =
+        if atomic_volatile && input == Input::Fortran { fortran::obstacle(&step, &early) } else { None };
+    let mut assembly = listing::mark(&listing, &late.read()?, atomic_volatile, obstacle);
+    let may_have_volatile = input == Input::Objects || dumps::volatile_accesses(&early).next().is_some();
+    if atomic_volatile && may_have_volatile && listing.contains("\t.gnu.lto_") {
+        assembly += &notes::assembly(note::ATOMIC_VOLATILE, &[]);
+    }
+    text::write(output, &assembly)
 }
 
 fn link(linker: Step, library: Option<&Path>) -> anyhow::Result<()> {
@@ -93,5 +119,6 @@ fn link(linker: Step, library: Option<&Path>) -> anyhow::Result<()> {
         &linker.with_variable("COLLECT_GCC_OPTIONS", options),
         &Step::new(driver).with(["-c"]),
         library,
+        (!is_volatile_atomic()).then_some(VOLATILE_VARIABLE),
     )
 }

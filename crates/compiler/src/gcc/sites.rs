@@ -6,7 +6,7 @@
 use super::access::{Access, Operation};
 use super::thunks::{self, ADDRESS, OPERAND};
 use crate::link::RUNTIME_SYMBOL;
-use crate::orders::ACQUIRE;
+use crate::orders::{ACQUIRE, VOLATILE_RELEASE};
 
 /// Where `%rcx` is kept while it is borrowed, above what the thunks use.
 const SPARE: isize = OPERAND + 8;
@@ -114,10 +114,25 @@ impl Sites {
 
     /// What takes the place of an `instruction` that makes `access`, if anything can.
     pub fn replace(&mut self, instruction: &str, access: Access) -> Option<String> {
+        let calls = self.served(instruction, access)?;
+        self.either(instruction, &calls)
+    }
+
+    /// The same for one that stores a whole object at `%rdi`. `afterwards` is an address within that.
+    pub fn surround(&mut self, instruction: &str, afterwards: &str) -> Option<String> {
+        let mut edge = |memory| {
+            let call =
+                self.call(Access { operation: Operation::EdgeOfBlock, bytes: 1, order: VOLATILE_RELEASE });
+            self.either("", &(Parts { mnemonic: "", before: "", memory, after: "" }.address() + &call))
+        };
+        Some(format!("{}{instruction}\n{}", edge("(%rdi)")?, edge(afterwards)?))
+    }
+
+    /// Code that runs `calls` where the runtime is loaded, and `instruction` elsewhere.
+    fn either(&mut self, instruction: &str, calls: &str) -> Option<String> {
         if self.intel {
             return None;
         }
-        let calls = self.served(instruction, access)?;
         let pushed = if instruction.starts_with("\tpushq") { 8 } else { 0 };
         let [native, served, done] = [(); 3].map(|()| self.label());
         let unwind = |bytes: isize| {

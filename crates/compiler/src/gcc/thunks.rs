@@ -82,6 +82,9 @@ pub fn calls(Access { operation, bytes, order }: Access) -> String {
                  call __atomic_compare_exchange_{size}@PLT",
                 widen(&operand, "dx")
             ),
+            Operation::EdgeOfBlock => format!(
+                "movq %rdi, %rsi; movq %rdi, %rdx; xorl %edi, %edi; movl ${order}, %ecx; call __atomic_store@PLT"
+            ),
             _ => format!("movl ${order}, %esi; call __atomic_load_{size}@PLT; movq %rax, {buffer}"),
         };
         format!("\tmovq {address}(%rbp), %rdi; addq ${offset}, %rdi\n\t{call}\n")

@@ -2,6 +2,7 @@
 
 use super::comdat;
 use crate::notes::BITCODE_SYMBOL;
+use crate::tally;
 use crate::text::file_name;
 use anyhow::Context;
 use lockclock_marking::note::{self, Unmarked};
@@ -94,10 +95,35 @@ impl<'a> Inputs<'a> {
             .iter()
             .filter(|(archive, taken)| all_members(archive, taken, |it| is_clean(it)) != Some(true));
         let names = files.chain(archives.map(|(archive, _)| archive)).map(file_name);
+        // The notes of the objects of link-time optimisation do not reach the output.
+        let noted = self.descriptors(note::OBJECT).into_iter().flat_map(|it| note::decode(&it));
         names
             .filter(|name| !is_toolchains(name))
             .map(|input| Unmarked { input, reason: NOT_BUILT.into() })
+            .chain(noted)
             .collect()
+    }
+
+    /// Whether the code of one is still to be made, and has `volatile` accesses that are to become calls.
+    pub fn ask_for_atomic_volatile(&self) -> bool {
+        !self.descriptors(note::ATOMIC_VOLATILE).is_empty()
+    }
+
+    /// Those of the objects' notes of one type.
+    fn descriptors(&self, kind: u32) -> Vec<Vec<u8>> {
+        fn of<'a>(data: impl ReadRef<'a>, kind: u32) -> Vec<Vec<u8>> {
+            let is_object = object::File::parse(data).is_ok_and(|it| it.kind() == ObjectKind::Relocatable);
+            note::descriptors(data, kind).filter(|_| is_object).into_iter().flatten().map(Vec::from).collect()
+        }
+        let files = self.files.iter().flat_map(File::open);
+        let mut found = Vec::from_iter(files.flat_map(|file| of(&ReadCache::new(file), kind)));
+        for (archive, taken) in &self.members {
+            all_members(archive, taken, |member| {
+                found.extend(of(member, kind));
+                true
+            });
+        }
+        found
     }
 
     /// The names that the objects define in COMDAT groups.
@@ -179,7 +205,9 @@ fn is_clean<'a>(data: impl ReadRef<'a>) -> bool {
         section.kind() == SectionKind::Text && section.size() > 0
             || section.name().is_ok_and(|name| name.starts_with(".gnu.lto_"))
     });
-    file.kind() != ObjectKind::Relocatable || !has_code || notes.len() >= parts(&file)
+    file.kind() != ObjectKind::Relocatable
+        || !has_code
+        || notes.len() >= parts(&file) && !tally::is_exceeded(&file, data, notes.len())
 }
 
 /// How many objects a plain `ld -r` has joined into this one, going by the sources and the compilers that it names.

@@ -5,11 +5,11 @@ mod comdat;
 mod inputs;
 
 use crate::step::{self, Step};
-use crate::{notes, text};
+use crate::{notes, tally, text};
 use anyhow::Context;
 use lockclock_marking::note::{self, Unmarked};
 use object::{Object, ObjectSection, ObjectSymbol, ReadCache, RelocationTarget};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -32,18 +32,28 @@ const PROPERTIES: &str = r#"
 "#;
 
 /// Runs `linker`. `assembler` makes an object when it is given `SOURCE -o OBJECT`, and `library` is `liblockclock.so`.
-pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::Result<()> {
+/// If link-time optimisation would leave `volatile` plain, `volatile_switch` is the variable that tells it not to.
+pub fn link(
+    linker: &Step,
+    assembler: &Step,
+    library: Option<&Path>,
+    volatile_switch: Option<&'static str>,
+) -> anyhow::Result<()> {
     let scratch = step::scratch()?;
     let (source, object) = (scratch.path().join("verdict.s"), scratch.path().join("verdict.o"));
     // This is never run. It lies in a section that linkers keep, so that `finds_runtime` can check any output.
     let reference = format!(
         ".weak {RUNTIME_SYMBOL}\n.section .init,\"ax\"\nmovq {RUNTIME_SYMBOL}@GOTPCREL(%rip), %rax\n"
     );
+    let partial = ["-r", "-i", "-Ur", "--relocatable"].iter().any(|option| linker.has(option));
+    let blank_tally = if partial { notes::blank_tally() } else { String::new() };
     let assemble = |kind, parts: &[Unmarked]| {
-        text::write(&source, &(notes::assembly(kind, parts) + &reference + PROPERTIES))?;
+        text::write(
+            &source,
+            &(notes::assembly(kind, &note::encode(parts)) + &blank_tally + &reference + PROPERTIES),
+        )?;
         assembler.with([&source, Path::new("-o"), &object]).run()
     };
-    let partial = ["-r", "-i", "-Ur", "--relocatable"].iter().any(|option| linker.has(option));
     let mut linker = linker.with([&object]).with_variable("TMPDIR", scratch.path());
     if !partial {
         // Beside libc, since the objects that come last end the tables that unwinders read.
@@ -60,6 +70,10 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
 
     assemble(PENDING, &[])?;
     let inputs = link_and_trace(&linker, scratch.path())?;
+    if let Some(variable) = volatile_switch.filter(|_| inputs.ask_for_atomic_volatile()) {
+        linker = linker.with_variable(variable, "true");
+        link_again(&linker)?;
+    }
     let mut unmarked = inputs.unmarked();
     let output = linker.value("-o").unwrap_or("a.out".as_ref());
     let Some((pending, obstacles)) = examine(output) else { return Ok(()) };
@@ -73,23 +87,26 @@ pub fn link(linker: &Step, assembler: &Step, library: Option<&Path>) -> anyhow::
 
     let kind = if partial { note::OBJECT } else { note::VERDICT };
     let is_library = ["-shared", "--shared", "-Bshareable"].iter().any(|option| linker.has(option));
-    let binds_itself = linker.has("-Bsymbolic") || linker.has("-Bsymbolic-functions");
-    let interposable =
-        if is_library && !binds_itself { binding::interposable(output, &inputs)? } else { None };
-    if unmarked.is_empty() && interposable.is_none() {
+    let finish = || {
+        if partial {
+            tally::fill_in(Some(output))?;
+        }
+        if is_library { binding::bind_calls(output, &inputs) } else { Ok(()) }
+    };
+    if unmarked.is_empty() {
+        finish()?;
         let file = File::options().write(true).open(output);
         let written = file.and_then(|file| file.write_all_at(&notes::bytes(kind, &[]), pending));
         return written.with_context(|| format!("cannot mark {}", output.display()));
     }
-    // A longer note or other bindings need another link. Its warnings have been shown once.
+    // A longer note needs another link.
     assemble(kind, &unmarked)?;
-    if let Some(symbols) = interposable {
-        let list = scratch.path().join("interposable");
-        fs::write(&list, symbols)?;
-        // The list alone makes the other linkers bind what is not in it.
-        linker =
-            linker.with([Path::new("--dynamic-list"), &list]).with(is_gold(&linker)?.then_some("-Bsymbolic"));
-    }
+    link_again(&linker)?;
+    finish()
+}
+
+/// Its warnings have been shown once.
+fn link_again(linker: &Step) -> anyhow::Result<()> {
     let again = linker.output(Stdio::null(), Stdio::piped())?;
     if !again.status.success() {
         io::stderr().write_all(&again.stderr)?;

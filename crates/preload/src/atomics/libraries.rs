@@ -117,6 +117,9 @@ unsafe fn as_word(object: *mut u8, size: usize) -> Option<Word> {
 }
 
 with_site!("__atomic_store", "r8", |size: usize, object: *mut u8, value: *const u8, order: Order; site| -> () {
+    if size == 0 {
+        return operations::store_nothing(Word::new(object.expose_provenance(), 1));
+    }
     let Some(word) = as_word(object, size) else {
         return atomically(object, size, [value, null()], || object.copy_from(value, size));
     };

@@ -57,6 +57,17 @@ pub fn store(word: Word, value: u128, order: Order, site: usize) {
 #[inline(never)]
 fn store_in_section(word: Word, value: u128) {
     word.store(value);
+    order_writes();
+}
+
+/// Marked code stores no bytes before and after it assigns to a whole `volatile` object, which it does by plain stores.
+pub fn store_nothing(first_byte: Word) {
+    if is_contested(first_byte) {
+        order_writes();
+    }
+}
+
+fn order_writes() {
     off_shared_stack(if ACTIVE.get() { super::order_writes } else { ranks::pass_on });
 }
 

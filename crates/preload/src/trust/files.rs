@@ -1,5 +1,6 @@
 //! Which of the loaded files are marked, trusted and unknown.
 
+use super::inline_copies;
 use crate::base::context::is_alone;
 use crate::base::image::{self, Object};
 use crate::base::program::first_argument;
@@ -10,6 +11,7 @@ use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::job::{Consistency, Mode};
 use rustc_hash::FxHashSet;
+use std::cell::LazyCell;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -49,8 +51,19 @@ fn sharing() -> Sharing {
     }
 }
 
-fn unknown(file: &Object) -> Option<Unknown> {
-    if let Class::Unknown(code) = class_of(file) { Some(code) } else { None }
+/// Gives a function that says what is unknown of a file, among those that are loaded now.
+fn judge() -> impl Fn(&Object) -> Option<Unknown> {
+    let copies = LazyCell::new(inline_copies::called_by_marked_code);
+    move |file| match class_of(file) {
+        Class::Marked => None,
+        Class::Unknown(code) => Some(code),
+        Class::Trusted(_) => {
+            let mut symbols = copies.iter().filter(|it| it.0 == file.base).map(|it| it.1.to_string_lossy());
+            let symbol = symbols.find(|symbol| !is_trusted(symbol))?.into();
+            let path = std::fs::canonicalize(file.path()).unwrap_or_else(|_| file.path().into());
+            Some(Unknown::InlineCopy { path: path.to_string_lossy().into(), symbol })
+        }
+    }
 }
 
 /// In a rank, the runtime is marked by the Rust crate.
@@ -59,7 +72,7 @@ fn is_marked(file: &Object) -> bool {
 }
 
 pub fn unknown_at(address: usize) -> Option<Unknown> {
-    runtime::privately(|| unknown(&image::around(address)?))
+    runtime::privately(|| judge()(&image::around(address)?))
 }
 
 /// Whether the file at this path is trusted.
@@ -78,11 +91,14 @@ pub fn is_marked_at(address: usize) -> bool {
 
 /// The unknown files, each with what is unknown of it. The marked ones are added if `has_marked`.
 pub fn needing_gates(has_marked: bool) -> Vec<(Object, Option<Unknown>)> {
-    let with_code = |file: Object| {
-        let code = unknown(&file);
-        (code.is_some() || has_marked && is_marked(&file)).then_some((file, code))
-    };
-    runtime::privately(|| image::objects().into_iter().filter_map(with_code).collect())
+    runtime::privately(|| {
+        let unknown = judge();
+        let with_code = |file: Object| {
+            let code = unknown(&file);
+            (code.is_some() || has_marked && is_marked(&file)).then_some((file, code))
+        };
+        image::objects().into_iter().filter_map(with_code).collect()
+    })
 }
 
 /// Unknown code that will run beside the worker that is about to start, so that no gate need find it. The executable will, if that worker
@@ -90,7 +106,10 @@ pub fn needing_gates(has_marked: bool) -> Vec<(Object, Option<Unknown>)> {
 pub fn sure_to_run(is_programs: bool) -> Option<Unknown> {
     runtime::privately(|| match &*EXECUTABLE {
         Class::Unknown(code) if is_programs => Some(code.clone()),
-        _ if is_alone() => in_libcs_place(|file| unknown(file).is_some()).as_ref().and_then(unknown),
+        _ if is_alone() => {
+            let unknown = judge();
+            in_libcs_place(|file| unknown(file).is_some()).as_ref().and_then(unknown)
+        }
         _ => None,
     })
 }

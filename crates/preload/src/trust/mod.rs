@@ -12,6 +12,7 @@ pub mod company;
 mod files;
 mod gates;
 mod generated;
+mod inline_copies;
 pub mod strict;
 
 pub use files::policy;

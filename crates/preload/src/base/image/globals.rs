@@ -97,10 +97,36 @@ impl Object {
         self.unsealed(|| words.for_each(|word| replace(word as _)));
     }
 
+    /// The words in which the loader puts a symbol's address, now or at its first use, each after that symbol.
+    pub fn named_slots(&self) -> impl Iterator<Item = (&'static CStr, usize)> {
+        let slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
+        slots.map(|(name, place)| (name, place.start))
+    }
+
+    /// The weak functions that it defines and takes the address of. Each has its name, the address of its own copy, and the address that
+    /// the loader chose. That is missing where it was put in a variable, which the program may have changed.
+    pub fn pointers_to_weak_functions(&self) -> impl Iterator<Item = (&'static CStr, usize, Option<usize>)> {
+        let symbols = self.symbols();
+        self.relocations().filter_map(move |relocation| {
+            let symbol = symbols.get((relocation.r_info >> u32::BITS) as usize)?;
+            if symbol.st_shndx == 0 || symbol.st_info != STB_WEAK << 4 | STT_FUNC {
+                return None;
+            }
+            let bound = match relocation.r_info as u32 {
+                R_X86_64_GLOB_DAT => {
+                    // SAFETY: the loader has written the slot.
+                    Some(unsafe { *((self.base + relocation.r_offset as usize) as *const usize) })
+                }
+                R_X86_64_64 => None,
+                _ => return None,
+            };
+            Some((self.text(symbol.st_name as usize), self.base + symbol.st_value as usize, bound))
+        })
+    }
+
     /// Whether it uses something of this name that it does not define.
     pub fn imports(&self, name: &CStr) -> bool {
-        let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
-        slots.any(|(used, _)| used == name) && self.symbol(name).is_none()
+        self.named_slots().any(|(used, _)| used == name) && self.symbol(name).is_none()
     }
 
     /// The symbols whose addresses the loader looks up for it, be they its own or another file's.

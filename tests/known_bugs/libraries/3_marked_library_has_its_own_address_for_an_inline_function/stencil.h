@@ -1,2 +1,0 @@
-inline int stencil(int point) { return point + 1; }
-bool is_default(int (*chosen)(int));

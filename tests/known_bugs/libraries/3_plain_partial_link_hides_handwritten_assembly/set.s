@@ -1,3 +1,0 @@
-	.globl set
-set:	movl $1, (%rdi)
-	ret
