@@ -202,6 +202,37 @@ fn a_fortran_library_keeps_the_systems_runtime_beside_a_wheels() {
     }
 }
 
+#[test]
+fn each_wheel_has_its_own_fortran_runtime() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/own_state.f90", &["-shared", "-fPIC"]);
+        let rename = "for n in 1 2; do cp own_state wheel$n.so
+            cp -L $(gfortran -print-file-name=libgfortran.so.5) libgfortran-$n.so
+            LC_ALL=C sed -i s/libgfortran.so.5/libgfortran-$n.so/g libgfortran-$n.so wheel$n.so; done";
+        sandbox.shell(rename).finish().success();
+        sandbox.compile(
+            "tests/programs/libraries/wheels.c",
+            &["-ldl", "-Wl,--disable-new-dtags,-rpath,$ORIGIN"],
+        );
+        compare_in(&sandbox, "./wheels");
+    }
+}
+
+#[test]
+fn one_thread_pins_another() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/pinned.c", &[]);
+    compare_in(&sandbox, "./pinned");
+}
+
+#[test]
+fn the_entries_that_libc_looks_up_can_be_handed_to_a_thread() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/static_results.c", &[]);
+    compare_in(&sandbox, "./static_results");
+}
+
 /// A stand-in has the interpreter's two symbols, and the routine of its threads.
 #[test]
 fn a_thread_of_python_3_13_stops_the_job_with_the_reason() {

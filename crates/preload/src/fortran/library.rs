@@ -1,34 +1,42 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
-use crate::base::context::{ACTIVE, is_deputy};
+use super::copies::{self, MAX_COPIES};
+use crate::base::context::{Flag, is_deputy};
 use crate::base::image::{self, Object};
 use crate::base::interposers::interposers;
 use crate::base::program;
 use crate::heap::malloc;
 use crate::restart::{self, aliases};
-use libc::{c_char, c_int, c_void};
-use lockclock::interpose::Next;
-use lockclock::{next, runtime};
+use libc::{c_char, c_int};
+use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// All that is used here takes at most four integers or pointers.
 pub type Real = unsafe extern "C" fn(usize, usize, usize, usize) -> usize;
 
 /// One of libgfortran's functions.
-pub struct Function(pub Next);
+pub struct Function {
+    pub name: &'static CStr,
+    /// In each of the [`copies`], or zero.
+    addresses: [AtomicUsize; MAX_COPIES],
+}
 
 /// How an RPC names one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Reference(usize);
+pub struct Reference {
+    function: usize,
+    /// Where the caller's copy is loaded.
+    copy: Option<usize>,
+}
 
 /// The [`Function`] of this name.
 macro_rules! function {
     ($name:ident) => {{
         use $crate::fortran::library::Function;
-        static FUNCTION: Function =
-            Function(lockclock::interpose::Next::new(concat!(stringify!($name), "\0")));
+        static FUNCTION: Function = Function::new(concat!(stringify!($name), "\0"));
         &FUNCTION
     }};
 }
@@ -38,23 +46,29 @@ pub(super) use function;
 /// its arguments. That is unsafe code, and may rely on just what the function asks of its caller.
 macro_rules! procedures {
     ($([$($name:ident),+ $(,)?] -> $result:ty = $serve:expr;)*) => {$($(
-        #[unsafe(no_mangle)]
-        #[allow(unused_unsafe, clippy::macro_metavars_in_unsafe, reason = "a line uses what it needs")]
-        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize) -> $result {
-            // SAFETY: our caller has promised what libgfortran's function asks.
-            let serve: fn(&'static Function, [usize; 4]) -> $result = unsafe { $serve };
-            serve($crate::fortran::library::function!($name), [first, second, third, fourth])
-        }
+        const _: () = {
+            #[allow(unused_unsafe, clippy::macro_metavars_in_unsafe, reason = "a line uses what it needs")]
+            unsafe extern "C" fn called(first: usize, second: usize, third: usize, fourth: usize, caller: usize) -> $result {
+                $crate::fortran::copies::choose_for(caller);
+                // SAFETY: our caller has promised what libgfortran's function asks.
+                let serve: fn(&'static Function, [usize; 4]) -> $result = unsafe { $serve };
+                serve($crate::fortran::library::function!($name), [first, second, third, fourth])
+            }
+            $crate::base::interposers::with_caller! { fn $name(usize, usize, usize, usize) -> $result = called, "r8"; }
+        };
     )+)*};
 }
 pub(super) use procedures;
 
-/// The library, once it is loaded. A wheel's copy has another name, and is not in the loader's global scope.
-static LIBRARY: OnceLock<Object> = OnceLock::new();
-
 impl Function {
+    /// `name` ends with a zero byte.
+    pub const fn new(name: &'static str) -> Self {
+        let Ok(name) = CStr::from_bytes_with_nul(name.as_bytes()) else { panic!("not a C string") };
+        Self { name, addresses: [const { AtomicUsize::new(0) }; MAX_COPIES] }
+    }
+
     pub fn reference(&'static self) -> Reference {
-        Reference(std::ptr::from_ref(self).expose_provenance())
+        Reference { function: std::ptr::from_ref(self).expose_provenance(), copy: copies::chosen_base() }
     }
 
     /// Calls it so that what it allocates, such as a unit, is private to the process.
@@ -67,50 +81,48 @@ impl Function {
     }
 
     pub fn get(&self) -> Real {
-        self.find().unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {:?}", self.0.name())))
+        self.find().unwrap_or_else(|| runtime::fatal(format_args!("libgfortran has no {:?}", self.name)))
     }
 
     fn find(&self) -> Option<Real> {
-        let address = self.0.found_by(|name| runtime::privately(|| look_up(name)).unwrap_or_default());
-        // SAFETY: it is null, or that of such a function.
-        unsafe { std::mem::transmute::<*mut c_void, Option<Real>>(address) }
+        self.find_in(copies::chosen()?)
+    }
+
+    /// A deputy cannot ask the loader, since `dlopen` reads `environ`, which may lie on one of the executable's shared pages.
+    fn find_in(&self, (index, library): (usize, &Object)) -> Option<Real> {
+        if self.addresses[index].load(Relaxed) == 0 {
+            runtime::privately(|| {
+                prepare(index, library);
+                self.addresses[index].store(library.symbol(self.name).unwrap_or(0), Relaxed);
+            });
+        }
+        // SAFETY: it is zero, or that of such a function.
+        unsafe { std::mem::transmute::<usize, Option<Real>>(self.addresses[index].load(Relaxed)) }
     }
 }
 
 impl Reference {
     /// For a deputy. `None` unless the library is of the version whose parameters are known.
     pub fn find(self) -> Option<Real> {
-        library().filter(|library| library.name.to_string_lossy().contains(".so.5"))?;
+        copies::choose_at(self.copy);
+        copies::chosen().filter(|(_, library)| {
+            library.name.to_string_lossy().contains(".so.5") || library.symbol(c"GFORTRAN_8").is_some()
+        })?;
         // SAFETY: it is a static's address, which is the same in every worker.
-        unsafe { &*(self.0 as *const Function) }.find()
+        unsafe { &*(self.function as *const Function) }.find()
     }
 }
 
-fn library() -> Option<&'static Object> {
-    let find = || {
-        let copies =
-            image::objects().into_iter().filter(|object| object.file_name().starts_with(b"libgfortran"));
-        // A wheel brings an old one for its own OpenBLAS, which reads and writes nothing. Another was loaded by a library that needs it.
-        let library = copies.min_by_key(|object| !object.file_name().starts_with(b"libgfortran.so"))?;
-        keep_loaded(&library);
-        use_own_streams(&library);
-        image::bypass_stubs_of(&library);
+/// To be called before a copy's first use.
+fn prepare(index: usize, library: &Object) {
+    static ARE_PREPARED: [Flag; MAX_COPIES] = [const { Flag::new() }; MAX_COPIES];
+    if !ARE_PREPARED[index].get() {
+        use_own_streams(library);
+        image::bypass_stubs_of(library);
         if restart::is_active() {
-            show_old_inodes(&library);
+            show_old_inodes(library);
         }
-        Some(library)
-    };
-    LIBRARY.get().or_else(|| find().map(|library| LIBRARY.get_or_init(|| library)))
-}
-
-/// Its functions' addresses are kept, so no `dlclose` may unload it. That of a threads program never unloads anything.
-fn keep_loaded(library: &Object) {
-    if !ACTIVE.get() {
-        let open = next!(fn dlopen(*const c_char, c_int) -> *mut c_void);
-        // SAFETY: the name is a C string, and the library is loaded already.
-        lockclock::interpose::keeping_dlerror(|| unsafe {
-            open(library.name.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD)
-        });
+        ARE_PREPARED[index].set(true);
     }
 }
 
@@ -152,18 +164,10 @@ fn show_old_inodes(library: &Object) {
     unsafe { library.rebind(find) };
 }
 
-/// A deputy cannot ask the loader, since `dlopen` reads `environ`, which may lie on one of the executable's shared pages.
-fn look_up(name: &CStr) -> Option<*mut c_void> {
-    Some(library()?.symbol(name)? as *mut c_void)
-}
-
 /// The library's destructors, which close the units. The loader would run them while other threads still use those.
 fn withheld_destructors() -> &'static [unsafe extern "C" fn()] {
     static WITHHELD: OnceLock<Vec<unsafe extern "C" fn()>> = OnceLock::new();
-    WITHHELD.get_or_init(|| {
-        let libraries = image::objects().into_iter().filter(|it| it.file_name().starts_with(b"libgfortran"));
-        libraries.flat_map(|library| library.withhold_destructors()).collect()
-    })
+    WITHHELD.get_or_init(|| copies::loaded().flat_map(|library| library.withhold_destructors()).collect())
 }
 
 /// To be called as `exit` begins. The units then stay open until [`close_units`].
@@ -179,7 +183,7 @@ pub fn close_units() {
 
 /// Flushes the units that the program has numbered itself, while threads may be using them.
 pub fn flush_units() {
-    if let Some(flush) = LIBRARY.get().and_then(|_| function!(_gfortran_flush_i4).find()) {
+    for flush in copies::in_use().filter_map(|copy| function!(_gfortran_flush_i4).find_in(copy)) {
         // SAFETY: no unit stands for all of them.
         unsafe { flush(0, 0, 0, 0) };
     }

@@ -5,6 +5,7 @@
 //! each item, and one to end it (`transfers`). Internal units stay in their thread. So do the standard output and
 //! error, unless the program opens or closes them: their descriptors lead to `main` anyway.
 
+mod copies;
 mod items;
 mod library;
 mod options;
@@ -114,7 +115,7 @@ fn execute(statement: Statement) {
         place::tell_or_stop();
     }
     // No trap sees the deputy's seek.
-    if unit == standard_units()[0] && statement.function.0.name() == c"_gfortran_st_rewind" {
+    if unit == standard_units()[0] && statement.function.name == c"_gfortran_st_rewind" {
         streams::before_seek(descriptor_of(unit), 0, libc::SEEK_SET);
     }
     statement.store(ask(run_statement, (statement.function.reference(), statement.copy())));
@@ -175,14 +176,15 @@ procedures! {
         _gfortran_fstat_i4_sub, _gfortran_fstat_i8, _gfortran_fstat_i8_sub,
     ] -> usize = |real, arguments| {
         if is_thread() {
-            stop(format_args!("called {}, which works only in main; use READ, WRITE or INQUIRE", real.0.name().to_string_lossy()));
+            stop(format_args!("called {}, which works only in main; use READ, WRITE or INQUIRE", real.name.to_string_lossy()));
         }
         real.call(arguments)
     };
 }
 
 /// The library flushes all units before it runs another program, but a thread's copy has none open.
-fn before_command(function: &'static Function) -> usize {
+fn before_command(caller: usize, function: &'static Function) -> usize {
+    copies::choose_for(caller);
     if is_thread() {
         ask(run_intrinsic, (function!(_gfortran_flush_i4).reference(), Values::default()));
     }
@@ -190,8 +192,8 @@ fn before_command(function: &'static Function) -> usize {
 }
 
 routed! {
-    _gfortran_system = |_, _| before_command(function!(_gfortran_system));
-    _gfortran_system_sub = |_, _| before_command(function!(_gfortran_system_sub));
-    _gfortran_execute_command_line_i4 = |_, _| before_command(function!(_gfortran_execute_command_line_i4));
-    _gfortran_execute_command_line_i8 = |_, _| before_command(function!(_gfortran_execute_command_line_i8));
+    _gfortran_system = |_, caller| before_command(caller, function!(_gfortran_system));
+    _gfortran_system_sub = |_, caller| before_command(caller, function!(_gfortran_system_sub));
+    _gfortran_execute_command_line_i4 = |_, caller| before_command(caller, function!(_gfortran_execute_command_line_i4));
+    _gfortran_execute_command_line_i8 = |_, caller| before_command(caller, function!(_gfortran_execute_command_line_i8));
 }

@@ -67,6 +67,19 @@ fn draw(flag: Option<&c_int>) -> u64 {
     RAND.draw()
 }
 
+/// # Safety
+/// `flag` must be zero, or the address of an integer.
+unsafe fn irand(flag: usize) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if in_program() {
+            draw((flag as *const c_int).as_ref()) as usize
+        } else {
+            function!(_gfortran_irand).get()(flag, 0, 0, 0)
+        }
+    }
+}
+
 procedures! {
     [
         _gfortran_random_r4, _gfortran_random_r8, _gfortran_random_r10, _gfortran_random_r16, _gfortran_arandom_r4,
@@ -88,10 +101,9 @@ procedures! {
         share_seed();
     };
     [_gfortran_srand] -> () = |real, [seed, ..]| if in_program() { seed_rand(*(seed as *const c_int)) } else { real.get()(seed, 0, 0, 0); };
-    [_gfortran_irand] -> usize
-        = |real, [flag, ..]| if in_program() { draw((flag as *const c_int).as_ref()) as usize } else { real.get()(flag, 0, 0, 0) };
+    [_gfortran_irand] -> usize = |_, [flag, ..]| irand(flag);
     [_gfortran_rand] -> f32 = |_, [flag, ..]| {
-        let number = _gfortran_irand(flag, 0, 0, 0) as u32;
+        let number = irand(flag) as u32;
         (number.wrapping_sub(1) & FRACTION_MASK) as f32 / (FORTRANS_MODULUS - 1) as f32
     };
 }

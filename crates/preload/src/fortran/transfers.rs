@@ -2,6 +2,7 @@
 //!
 //! A `WRITE` is gathered, and goes in one RPC. Each item of a `READ` is an RPC, since the next may depend on it.
 
+use super::copies;
 use super::items::{Item, Place, Shape};
 use super::library::{self, Function, function, procedures};
 use super::parameters::{Block, Form, Parameters, Results, Statement};
@@ -24,6 +25,8 @@ const IS_NAMELIST: u32 = 1 << 15;
 /// The next part of a statement, which is named by the address of its block in the caller.
 #[derive(Default, Serialize, Deserialize)]
 struct Part {
+    /// Where the caller's copy of the library is loaded.
+    copy: Option<usize>,
     statement: usize,
     reads: bool,
     begins: Option<Parameters>,
@@ -72,6 +75,7 @@ thread_local! {
 impl Part {
     /// For a deputy. Gives the item of a `READ`, and the results if the statement is over, perhaps early.
     fn run(mut self) -> Option<(ByteBuf, Option<Results>)> {
+        copies::choose_at(self.copy);
         let [begin, end] = match self.reads {
             true => [function!(_gfortran_st_read), function!(_gfortran_st_read_done)],
             false => [function!(_gfortran_st_write), function!(_gfortran_st_write_done)],
@@ -113,6 +117,7 @@ impl Remote {
     /// Sends its next part, and stores what that has read in `place`.
     fn send(&mut self, place: Option<&Place>) {
         let next = Part { statement: self.next.statement, reads: self.next.reads, ..Part::default() };
+        self.next.copy = copies::chosen_base();
         let (read, results) = ask(Part::run, std::mem::replace(&mut self.next, next));
         (self.gathered_bytes, self.is_over) = (0, results.is_some());
         place.inspect(|place| place.store(&read));

@@ -18,7 +18,7 @@ pub mod loader;
 mod openblas;
 pub mod renewal;
 pub mod startup;
-mod statics;
+pub mod statics;
 mod thread_data;
 mod users;
 

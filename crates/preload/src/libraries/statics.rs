@@ -7,13 +7,20 @@ use crate::base::context::{Solo, in_program};
 use crate::base::interposers::interposers;
 use crate::base::stop;
 use crate::heap;
-use libc::{addrinfo, c_char, c_double, c_int, c_long, group, hostent, lconv, passwd, time_t, tm};
+use libc::{
+    addrinfo, c_char, c_double, c_int, c_long, group, hostent, lconv, mntent, passwd, protoent, servent,
+    spwd, time_t, tm,
+};
 use lockclock::runtime;
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 
 /// What `asctime` gives, for any year of four digits.
 type TimeText = [c_char; 26];
+
+/// It is passed on the stack, as C's is, since it is longer.
+#[repr(C)]
+pub struct LongDouble([u64; 3]);
 
 /// Each thread's copy of each function's result, by that function's address. None is ever freed.
 static COPIES: Solo<BTreeMap<usize, usize>> = Solo::new();
@@ -24,7 +31,7 @@ static PARTS: Solo<BTreeMap<Vec<u8>, usize>> = Solo::new();
 static ROOMS: Solo<BTreeMap<usize, (usize, usize)>> = Solo::new();
 
 /// What such a function gives.
-trait Outcome: Copy {
+pub trait Outcome: Copy {
     /// Has it point to shared copies.
     ///
     /// # Safety
@@ -72,7 +79,8 @@ unsafe fn share_list(list: &mut *mut *mut c_char, share: impl Fn(&mut *mut c_cha
     *list = shared(&bytes).cast();
 }
 
-impl Outcome for TimeText {}
+impl<const BYTES: usize> Outcome for [c_char; BYTES] {}
+impl Outcome for libc::utmpx {}
 
 // SAFETY, for all of these: each field that is named is null, or what libc's manual says.
 #[allow(clippy::undocumented_unsafe_blocks)]
@@ -84,25 +92,28 @@ impl Outcome for tm {
     }
 }
 
-#[allow(clippy::undocumented_unsafe_blocks)]
-impl Outcome for passwd {
-    unsafe fn share_parts(&mut self) {
-        let Self { pw_name, pw_passwd, pw_gecos, pw_dir, pw_shell, .. } = self;
-        [pw_name, pw_passwd, pw_gecos, pw_dir, pw_shell]
-            .into_iter()
-            .for_each(|text| unsafe { share_text(text) });
-    }
+/// Each line names a structure, its strings, and its lists of strings.
+macro_rules! entries {
+    ($($type:ty: $($text:ident),+ $([$list:ident])?;)*) => {$(
+        #[allow(clippy::undocumented_unsafe_blocks)]
+        impl Outcome for $type {
+            unsafe fn share_parts(&mut self) {
+                unsafe {
+                    $(share_text(&mut self.$text);)+
+                    $(share_list(&mut self.$list, |text| share_text(text));)?
+                }
+            }
+        }
+    )*};
 }
 
-#[allow(clippy::undocumented_unsafe_blocks)]
-impl Outcome for group {
-    unsafe fn share_parts(&mut self) {
-        unsafe {
-            share_text(&mut self.gr_name);
-            share_text(&mut self.gr_passwd);
-            share_list(&mut self.gr_mem, |text| share_text(text));
-        }
-    }
+entries! {
+    passwd: pw_name, pw_passwd, pw_gecos, pw_dir, pw_shell;
+    spwd: sp_namp, sp_pwdp;
+    group: gr_name, gr_passwd [gr_mem];
+    servent: s_name, s_proto [s_aliases];
+    protoent: p_name [p_aliases];
+    mntent: mnt_fsname, mnt_dir, mnt_type, mnt_opts;
 }
 
 #[allow(clippy::undocumented_unsafe_blocks)]
@@ -158,11 +169,20 @@ unsafe fn copied_text(function: usize, text: *mut c_char) -> *mut c_char {
 /// `function` must take this argument, or none, and give null or a good pointer.
 unsafe fn copied<T: Outcome>(function: unsafe extern "C" fn(usize) -> *mut T, argument: usize) -> *mut T {
     // SAFETY: the caller's promise.
-    let Some(&(mut result)) = (unsafe { function(argument).as_ref() }) else { return std::ptr::null_mut() };
+    unsafe { copy_of(function as usize, function(argument)) }
+}
+
+/// Gives a copy that the next call of `function` overwrites.
+///
+/// # Safety
+/// `result` must be null, or what that has given.
+pub unsafe fn copy_of<T: Outcome>(function: usize, result: *mut T) -> *mut T {
+    // SAFETY: the caller's promise.
+    let Some(&(mut result)) = (unsafe { result.as_ref() }) else { return std::ptr::null_mut() };
     // SAFETY: libc has filled it.
     unsafe { result.share_parts() };
-    let copy = COPIES
-        .with(|copies| *copies.entry(function as usize).or_insert_with(|| heap::copy_of(&[result]).addr()));
+    let copy =
+        COPIES.with(|copies| *copies.entry(function).or_insert_with(|| heap::copy_of(&[result]).addr()));
     // SAFETY: it was made for such a result.
     unsafe { (copy as *mut T).write(result) };
     copy as _
@@ -191,6 +211,11 @@ unsafe fn copied_addresses(list: *const addrinfo) -> *mut addrinfo {
     }
 }
 
+fn is_posixs_item(item: c_int) -> bool {
+    use libc::*;
+    matches!(item, ABDAY_1..=T_FMT_AMPM | CODESET | RADIXCHAR | THOUSEP | YESEXPR | NOEXPR | CRNCYSTR)
+}
+
 interposers! {
     fn [getaddrinfo](host: usize, service: usize, hints: usize, found: *mut *mut addrinfo) -> c_int as real where in_program() => {
         let error = real(host, service, hints, found);
@@ -202,9 +227,21 @@ interposers! {
     fn [gmtime, localtime, getdate](time: usize) -> *mut tm as real where in_program() => copied(real, time);
     fn [asctime, ctime](time: usize) -> *mut TimeText as real where in_program() => copied(real, time);
     fn [localeconv](unused: usize) -> *mut lconv as real where in_program() => copied(real, unused);
-    fn [getpwnam, getpwuid](key: usize) -> *mut passwd as real where in_program() => copied(real, key);
-    fn [getgrnam, getgrgid](key: usize) -> *mut group as real where in_program() => copied(real, key);
-    fn [gethostbyname](name: usize) -> *mut hostent as real where in_program() => copied(real, name);
+    fn [getpwnam, getpwuid, fgetpwent](key: usize) -> *mut passwd as real where in_program() => copied(real, key);
+    fn [getspnam, getspent, fgetspent, sgetspent](key: usize) -> *mut spwd as real where in_program() => copied(real, key);
+    fn [getgrnam, getgrgid, fgetgrent](key: usize) -> *mut group as real where in_program() => copied(real, key);
+    fn [getmntent](file: usize) -> *mut mntent as real where in_program() => copied(real, file);
+    fn [ether_aton](text: usize) -> *mut [c_char; 6] as real where in_program() => copied(real, text);
+    fn [getutent, getutid, getutline, getutxent, getutxid, getutxline](key: usize) -> *mut libc::utmpx as real
+        where in_program() => copied(real, key);
+    fn [gethostbyname, gethostbyname2, gethostbyaddr, gethostent](first: usize, second: usize, third: usize) -> *mut hostent as real
+        where in_program() => copy_of(real as usize, real(first, second, third));
+    fn [getservbyname, getservbyport, getservent](first: usize, second: usize) -> *mut servent as real
+        where in_program() => copy_of(real as usize, real(first, second));
+    /// The entries of networks and of remote procedures are laid out alike.
+    fn [
+        getprotobyname, getprotobynumber, getprotoent, getnetbyname, getnetbyaddr, getnetent, getrpcbyname, getrpcbynumber, getrpcent
+    ](first: usize, second: usize) -> *mut protoent as real where in_program() => copy_of(real as usize, real(first, second));
 
     /// These fill the caller's structure, but with the name of a zone that lies in libc's own heap.
     fn [localtime_r](time: *const time_t, result: *mut tm) -> *mut tm as real where in_program() => {
@@ -220,9 +257,17 @@ interposers! {
         result
     };
 
+    /// A locale's files are mapped wherever each process has room. GNU's further items need not be strings.
+    fn [nl_langinfo](item: c_int) -> *mut c_char as real where in_program() && is_posixs_item(item) => {
+        let mut text = real(item);
+        share_text(&mut text);
+        text
+    };
     fn [ecvt, fcvt](number: c_double, digits: c_int, point: *mut c_int, sign: *mut c_int) -> *mut c_char as real
         where in_program() => copied_text(real as usize, real(number, digits, point, sign));
-    fn [l64a, ttyname, ptsname, inet_ntoa, ether_ntoa, getlogin, getpass](argument: c_long) -> *mut c_char as real
+    fn [qecvt, qfcvt](number: LongDouble, digits: c_int, point: *mut c_int, sign: *mut c_int) -> *mut c_char as real
+        where in_program() => copied_text(real as usize, real(number, digits, point, sign));
+    fn [l64a, getusershell, ttyname, ptsname, inet_ntoa, ether_ntoa, getlogin, getpass](argument: c_long) -> *mut c_char as real
         where in_program() => copied_text(real as usize, real(argument));
     fn [ctermid, cuserid, tmpnam](room: *mut c_char) -> *mut c_char as real
         where in_program() && room.is_null() => copied_text(real as usize, real(room));

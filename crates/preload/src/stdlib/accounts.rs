@@ -6,6 +6,7 @@ use crate::base::commons::{Place, Record};
 use crate::base::context::{in_program, is_child};
 use crate::base::errors::keeping_error;
 use crate::base::interposers::interposers;
+use crate::libraries::statics::copy_of;
 use libc::{c_char, c_int, c_void};
 use lockclock::next;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -88,8 +89,8 @@ fn is_workers() -> bool {
 interposers! {
     fn [setpwent, endpwent]() as real where is_workers() => (List::Users.note_start(), real()).1;
     fn [setgrent, endgrent]() as real where is_workers() => (List::Groups.note_start(), real()).1;
-    fn [getpwent]() -> Entry as real where is_workers() => List::Users.next(real);
-    fn [getgrent]() -> Entry as real where is_workers() => List::Groups.next(real);
+    fn [getpwent]() -> Entry as real where is_workers() => copy_of::<libc::passwd>(real as usize, List::Users.next(real).cast()).cast();
+    fn [getgrent]() -> Entry as real where is_workers() => copy_of::<libc::group>(real as usize, List::Groups.next(real).cast()).cast();
     fn [getpwent_r](entry: Entry, room: *mut c_char, size: usize, result: *mut Entry) -> c_int as real where is_workers()
         => List::Users.next_into(|| real(entry, room, size, result));
     fn [getgrent_r](entry: Entry, room: *mut c_char, size: usize, result: *mut Entry) -> c_int as real where is_workers()

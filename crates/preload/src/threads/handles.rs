@@ -6,7 +6,8 @@
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::interposers::interposers;
-use crate::base::signals::Sent;
+use crate::base::signals::{self, Sent};
+use crate::base::system_call::SystemCall;
 use crate::remote;
 use crate::trap::delivery;
 use libc::{c_char, c_int, clockid_t, pthread_attr_t, pthread_t};
@@ -111,9 +112,19 @@ fn is_elsewhere(thread: pthread_t) -> bool {
     in_program() && thread != own()
 }
 
-/// Changes the kernel's name or the scheduling of a thread, if it is here. They change no result, and another's machine has other processors.
+/// Changes the kernel's name or the scheduling of a thread, if it is here. They change no result.
 fn if_here(thread: pthread_t, change: impl FnOnce(pthread_t) -> c_int) -> c_int {
     if is_elsewhere(thread) { 0 } else { change(shown(thread)) }
+}
+
+/// For a deputy: has this system call set or get the cores of the program's thread. Gives the set, unless that fails.
+fn about_cores((number, mut set): (libc::c_long, Vec<u8>)) -> Option<Vec<u8>> {
+    let thread = Some(signals::programs_thread()).filter(|&it| signals::is_own_thread(it))?;
+    // SAFETY: the set has that length.
+    let call = unsafe {
+        SystemCall::new(number, [thread as usize, set.len(), set.as_mut_ptr().expose_provenance()])
+    };
+    call.make_raw().ok().map(|_| set)
 }
 
 interposers! {
@@ -136,10 +147,23 @@ interposers! {
     };
     fn [pthread_setschedprio](thread: pthread_t, value: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, value));
-    fn [pthread_setaffinity_np, pthread_setschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real
+    fn [pthread_setschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real
         => if_here(thread, |thread| real(thread, second, third));
-    fn [pthread_getaffinity_np, pthread_getschedparam](thread: pthread_t, second: usize, third: usize)
-        -> c_int as real => real(shown(thread), second, third);
+    fn [pthread_getschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real => real(shown(thread), second, third);
+    /// Cores that another thread's machine lacks are no error, since the program may have counted those of all machines.
+    fn [pthread_setaffinity_np](thread: pthread_t, bytes: usize, set: *const u8) -> c_int as real => {
+        if let Some(worker) = is_elsewhere(thread).then(|| worker(thread)).flatten() {
+            remote::try_ask(worker, about_cores, (libc::SYS_sched_setaffinity, std::slice::from_raw_parts(set, bytes).to_vec()));
+        }
+        if_here(thread, |thread| real(thread, bytes, set))
+    };
+    fn [pthread_getaffinity_np](thread: pthread_t, bytes: usize, set: *mut u8) -> c_int as real => {
+        let ask = || remote::try_ask(worker(thread)?, about_cores, (libc::SYS_sched_getaffinity, vec![0; bytes]))?;
+        match is_elsewhere(thread).then(ask).flatten() {
+            Some(theirs) => (set.copy_from(theirs.as_ptr(), bytes), 0).1,
+            None => real(shown(thread), bytes, set),
+        }
+    };
     fn [pthread_getcpuclockid](thread: pthread_t, clock: *mut clockid_t) -> c_int as real
         => if is_elsewhere(thread) { libc::ENOENT } else { real(shown(thread), clock) };
     /// libc knows of no guard below a stack that it was given, but there is one, and Rust's threads insist on it.

@@ -36,6 +36,7 @@ pub static VDSO: LazyLock<Range<usize>> = LazyLock::new(|| {
 });
 
 /// One loaded file. Those loaded at the start stay for the life of the process.
+#[derive(Clone)]
 pub struct Object {
     pub name: &'static CStr,
     /// What the loader has added to each address in the file.
