@@ -6,11 +6,12 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #define NEED(condition) ((condition) || (perror(#condition), exit(3), 0))
-enum { THREADS = 4, LINES = 300 };
+enum { THREADS = 4, LINES = 300, GATHERS = 100 };
 
 static int shared;
 
@@ -40,6 +41,11 @@ static void *scribble(void *unused) {
     return unused;
 }
 
+static void *print(void *unused) {
+    NEED(puts("1") >= 0 && !fflush(stdout));
+    return unused;
+}
+
 int main(int argc, char **argv) {
     const char *scene = argv[1];
     if (!strcmp(scene, "add")) {
@@ -51,10 +57,45 @@ int main(int argc, char **argv) {
         add();
     } else if (!strcmp(scene, "own_part")) {
         NEED(pwrite(open("data", O_WRONLY), "1", 1, 0) == 1);
+    } else if (!strcmp(scene, "mapped")) {
+        char *view = mmap(NULL, 4, PROT_READ | PROT_WRITE, MAP_SHARED, open("data", O_RDWR), 0);
+        NEED(view != MAP_FAILED && ++*view && !munmap(view, 4));
+    } else if (!strcmp(scene, "scattered")) {
+        int file = open("pages", O_RDWR);
+        char *view = mmap(NULL, LINES << 12, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        for (int round = 0; round < 3; round++) {
+            for (int page = 0; page < LINES; page += 1 + page % 3) NEED(view[page << 12]++ == round);
+            NEED(!msync(view, LINES << 12, MS_SYNC));
+        }
+    } else if (!strcmp(scene, "printed")) {
+        pthread_t thread;
+        int output = dup(1);
+        NEED(dup2(open("data", O_WRONLY), 1) == 1);
+        NEED(!pthread_create(&thread, NULL, print, NULL) && !pthread_join(thread, NULL) && dup2(output, 1) == 1);
     } else if (!strcmp(scene, "exclusive")) {
         NEED(open("made", O_WRONLY | O_CREAT | O_EXCL, 0600) >= 0);
     } else if (!strcmp(scene, "new")) {
         NEED(access("made", F_OK) && write(open("made", O_WRONLY | O_CREAT, 0600), "1", 1) == 1);
+    } else if (!strcmp(scene, "new_and_locked")) {
+        NEED(access("made", F_OK) && !flock(shared = open("made", O_RDWR | O_CREAT, 0600), LOCK_EX | LOCK_NB));
+        NEED(write(shared, "1", 1) == 1 && !close(shared));
+    } else if (!strcmp(scene, "linked")) {
+        NEED(write(shared = creat("partial", 0600), "1", 1) == 1 && !close(shared));
+        NEED(link("partial", "data") && !link("partial", "made") && !link("partial", "twin") && !unlink("partial"));
+    } else if (!strcmp(scene, "relinked")) {
+        char first[2];
+        NEED(read(open("data", O_RDONLY), first, 1) == 1 && read(open("latest", O_RDONLY), first + 1, 1) == 1);
+        NEED(!memcmp(first, "05", 2) && write(creat("data", 0600), "1", 1) == 1 && !unlink("latest") && !link("data", "latest"));
+    } else if (!strcmp(scene, "linked_old")) {
+        NEED(!link("data", "made") && write(open("made", O_WRONLY), "1", 1) == 1);
+    } else if (!strcmp(scene, "gathers")) {
+        int files[GATHERS];
+        for (int it = 0; it < GATHERS; it++) {
+            char name[16];
+            sprintf(name, "gather%d", it);
+            NEED(!flock(files[it] = creat(name, 0600), LOCK_EX | LOCK_NB));
+        }
+        for (int it = 0; it < 2 * GATHERS; it++) NEED(write(files[it % GATHERS], "1", 1) == 1);
     } else if (!strcmp(scene, "scribble")) {
         pthread_t threads[THREADS];
         struct stat status;
