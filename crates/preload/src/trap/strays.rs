@@ -16,6 +16,7 @@
 //!
 //! Why it is safe. The signal stays pending until a thread has said that it accepts it, and only one can take it from there.
 
+use super::dying::Dying;
 use super::{channels, delivery, processor_timers};
 use crate::base::context::{Flag, MAIN, ProcessWide, is_posix, me};
 use crate::base::dispositions::Disposition;
@@ -44,8 +45,6 @@ const BETWEEN_KEEN_LOOKS: Duration = Duration::from_millis(1);
 const KEEN_LOOKS: u32 = 500;
 /// At how many looks in a row `main` must be found in a wait, or in the same call, to count as waiting.
 const LOOKS_AWAY: u32 = 3;
-/// For how many a program that is to die of a signal may wait for the reader of its output. Natively it would not wait at all.
-const LOOKS_UNREAD: u32 = 30;
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -284,7 +283,7 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
                 .filter(|&it| {
                     pending.has(it)
                         && delivery::accepts(it)
-                        && (for_any.has(it) || delivery::awaits(it) || is_at_ease())
+                        && (for_any.has(it) || is_fatal(it) || delivery::awaits(it) || is_at_ease())
                 })
                 .fold(Signals(0), Signals::with);
             if accepted.0 != 0 {
@@ -331,24 +330,19 @@ pub fn receive(from: Peer, mail: &[u8], start_watching: impl FnOnce()) {
     }
 }
 
-fn is_output_full() -> bool {
-    use rustix::event::{PollFd, PollFlags, Timespec, poll};
-    let is_full =
-        |stream| poll(&mut [PollFd::new(&stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0);
-    [rustix::stdio::stdout(), rustix::stdio::stderr()].into_iter().any(is_full)
+/// Whether a signal from outside ends the program, in whichever thread has not blocked it.
+fn is_fatal(signal: c_int) -> bool {
+    lockclock_sys::user_signal::PASSED.contains(&signal)
+        && runtime::action_of(signal).sa_sigaction == libc::SIG_DFL
 }
 
 /// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
 pub fn watch() -> ! {
     let mut ages = [0_u32; u64::BITS as usize];
-    let (mut looks_away, mut last_call, mut looks_unread) = (0_u32, 0, 0);
+    let (mut looks_away, mut last_call, mut dying) = (0_u32, 0, Dying::default());
     loop {
         Deadline::after(BETWEEN_LOOKS).sleep();
-        looks_unread =
-            if runtime::fatal_request().is_some() && is_output_full() { looks_unread + 1 } else { 0 };
-        runtime::fatal_request()
-            .filter(|_| looks_unread > LOOKS_UNREAD)
-            .inspect(|&signal| runtime::die(signal));
+        dying.look();
         let call = PRESENT_CALL.load(Relaxed);
         let is_waiting = call == A_WAIT || call != 0 && call == last_call;
         last_call = call;
@@ -367,7 +361,7 @@ pub fn watch() -> ! {
         let for_any = Signals(if looks_away >= LOOKS_AWAY { !put_off } else { 0 });
         let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
         for (signal, age) in SIGNALS.zip(&mut ages) {
-            let is_handled = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
+            let is_handled = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN || is_fatal(signal);
             *age = if pending.has(signal) && !news.has(signal) && (read.has(signal) || is_handled()) {
                 age.wrapping_add(1)
             } else {

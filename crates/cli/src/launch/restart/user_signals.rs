@@ -121,8 +121,8 @@ pub fn add(signal: UserSignal) {
 pub fn pass_on(term: &Term) -> Result<(), Over> {
     forget_saved(term)?;
     for it in kept().iter_mut() {
-        // A program that has not yet been asked for an end must not be spared that for want of a handler.
-        if it.follows.is_some() || !it.signal.asks_for_end() {
+        // A program must not be spared an end for want of a handler. It may have been about to die when the job went back.
+        if !it.signal.asks_for_end() {
             it.mark = Mark::Replayed;
         }
         (it.follows, it.reached) = (None, BTreeSet::new());

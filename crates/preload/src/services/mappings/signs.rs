@@ -16,6 +16,8 @@ use crate::remote::mapped::{MAPPED, Mapped};
 use crate::synchronisation;
 use lockclock::runtime;
 use lockclock_sys::clock;
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 /// A thread earns time for passes at this fraction of the time that it spends otherwise.
@@ -47,6 +49,8 @@ impl Budget {
 }
 
 static BUDGET: Solo<Budget> = Solo::new();
+/// A hash of the copies' files, if the last pass found that none has a name. It spares the locks of later ones.
+static NAMELESS: Solo<Option<u64>> = Solo::new();
 static IS_OWED: Flag = Flag::new();
 
 fn is_copy(mapped: &Mapped) -> bool {
@@ -97,15 +101,26 @@ pub fn after_taking() {
 
 /// Runs `work` on each copy that another program could be using. False if any has been left out.
 fn pass(work: impl Fn(&mut Window)) -> bool {
-    synchronisation::before_rpc();
     let may_have_children = (neighbours().may_have_children)();
+    let files = MAPPED.glance_at(|list| {
+        list.followed()
+            .filter(|it| is_copy(it))
+            .fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.slot, it.file.inode)))
+    });
+    if !may_have_children && NAMELESS.with(|it| *it == Some(files)) {
+        return true;
+    }
+    synchronisation::before_rpc();
+    let mut has_any = false;
     let permits = BUDGET.with(|budget| budget.permits(clock::now()));
     let (mut room, mut has_large, mut is_whole) = (SMALL_BYTES, false, true);
     let visit = |window: &mut Window| {
         let (bytes, trail, watcher) = window.locked(|it| (it.runs.bytes(), it.trail.get(), it.state.watcher));
         if trail.is_of_removed() && !may_have_children {
             return;
-        } else if let Some(rest) = room.checked_sub(bytes) {
+        }
+        has_any = true;
+        if let Some(rest) = room.checked_sub(bytes) {
             room = rest;
         } else if permits && watcher.is_none() {
             has_large = true;
@@ -117,6 +132,7 @@ fn pass(work: impl Fn(&mut Window)) -> bool {
         beside_watch(window, &work);
     };
     runtime::privately(|| for_each(is_copy, visit));
+    NAMELESS.with(|it| *it = (!has_any).then_some(files));
     if has_large {
         BUDGET.with(|budget| budget.charge(clock::now()));
     }
