@@ -4,4 +4,4 @@
 - **Showed as** a job with no handler that ran on for ever.
 - **Cause.** A signal that stayed pending in `main`'s process was offered to other threads only if it had a handler.
 - **Fix.** One that would end the program is offered too.
-- **Test.** The case of this name in `tests/privileged/launch`.
+- **Test.** `it_ends_a_program_whose_main_has_exited_or_blocked_it` in `tests/tests/command/ending_signals.rs`.

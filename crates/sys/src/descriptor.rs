@@ -54,3 +54,24 @@ pub fn send_file(socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
     retry_on_intr(|| sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
     Ok(())
 }
+
+/// Has the kernel keep so many bytes for the readers of standard output and error, as far as those are pipes and it allows that.
+pub fn widen_output(bytes: usize) {
+    for stream in [libc::STDOUT_FILENO, libc::STDERR_FILENO] {
+        // SAFETY: neither takes a pointer.
+        unsafe {
+            if usize::try_from(libc::fcntl(stream, libc::F_GETPIPE_SZ)).is_ok_and(|size| size < bytes) {
+                libc::fcntl(stream, libc::F_SETPIPE_SZ, bytes);
+            }
+        }
+    }
+}
+
+/// Whether a write to standard output or standard error would wait for its reader.
+pub fn is_output_full() -> bool {
+    [libc::STDOUT_FILENO, libc::STDERR_FILENO].into_iter().any(|fd| {
+        let mut stream = libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
+        // SAFETY: it is one whole entry.
+        unsafe { libc::syscall(libc::SYS_poll, &raw mut stream, 1, 0) == 0 }
+    })
+}

@@ -203,6 +203,66 @@ fn nor_does_it_wait_for_the_reader_of_the_output() {
     assert_nothing_left(&sandbox);
 }
 
+fn with_answers() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/answers.c", &[]);
+    sandbox
+}
+
+fn terminate_when_ready(job: [Running; 1]) -> lockclock_tests::Finished {
+    await_lines(&job, "ready\n", 1);
+    let [job] = job;
+    signal(job.pid(), Signal::TERM);
+    job.finish()
+}
+
+#[test]
+fn it_ends_a_program_whose_main_has_exited_or_blocked_it() {
+    let sandbox = with_answers();
+    for way in ["exits", "blocks"] {
+        let finished = terminate_when_ready([start(&sandbox, &format!("-- ./answers {way}"))]);
+        assert_eq!(finished.status.code(), Some(143), "{way}");
+    }
+}
+
+#[test]
+fn a_thread_that_saves_and_restores_an_action_keeps_mains_newer_handler() {
+    let sandbox = with_answers();
+    assert_eq!(terminate_when_ready([start(&sandbox, "-- ./answers restores")]).status.code(), Some(42));
+}
+
+#[test]
+fn a_handler_that_exits_does_not_wait_for_the_reader_of_the_output() {
+    let sandbox = with_answers();
+    sandbox.shell("mkfifo pipe").finish().success();
+    for way in ["main-prints", "main-prints-in-company", "prints"] {
+        let job = sandbox.shell(&format!("exec ./lockclock run -- ./answers {way} 1<> pipe"));
+        sandbox.shell("head -c 1000000 pipe > /dev/null").finish().success();
+        signal(job.pid(), Signal::TERM);
+        assert_eq!(job.finish().status.code(), Some(42), "{way}");
+    }
+}
+
+#[test]
+fn a_ctrl_c_during_system_ends_only_the_shell() {
+    let sandbox = with_answers();
+    for way in ["main-system", "system"] {
+        let job = [start(&sandbox, &format!("-- ./answers {way}"))];
+        await_lines(&job, "shell\n", 1);
+        kill(&sandbox, "INT", &format!("-{}", job[0].pid()));
+        // That follows the command's copy of the first.
+        let finished = terminate_when_ready(job);
+        assert_eq!((finished.status.code(), &*finished.stdout), (Some(42), "2\n"), "{way}");
+    }
+}
+
+#[test]
+fn a_child_that_stops_itself_before_its_exec_stops_the_job() {
+    assert!(
+        with_answers().run("run -- ./answers stops").failure().contains("its child waited for something")
+    );
+}
+
 #[test]
 fn a_second_ctrl_c_ends_the_job_and_leaves_nothing() {
     let sandbox = with_programs();

@@ -9,14 +9,12 @@
 
 use super::event::Interrupted;
 use crate::threads;
+use lockclock_sys::descriptor::{is_output_full, widen_output};
 use lockclock_sys::user_signal::{self, DELAY, UserSignal, is_ignored};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::low_level::emulate_default_handler;
 use std::collections::BTreeMap;
-use std::io;
-use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -89,11 +87,20 @@ fn comes_true(patience: Duration, holds: impl Fn(&State) -> bool) -> bool {
         .timed_out()
 }
 
-/// Whether a write to standard output or standard error would wait for its reader.
-pub fn is_full() -> bool {
-    [io::stdout().as_fd(), io::stderr().as_fd()]
-        .iter()
-        .any(|stream| poll(&mut [PollFd::new(stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
+/// Lets a program answer a signal, and the command end with it, though nobody reads their output. Natively the program could not
+/// have written what is on its way, so that is left to the kernel. A thread's handler runs only once its write is done.
+fn make_room() {
+    const FOR_ANSWER: usize = 256 << 10;
+    /// The most that Linux allows by default.
+    const FOR_END: usize = 1 << 20;
+    while !comes_true(PATIENCE, |state| matches!(state.stage, Stage::Ended(_))) {
+        if !is_asked_to_end() {
+            return;
+        } else if is_output_full() {
+            widen_output(FOR_ANSWER);
+        }
+    }
+    widen_output(FOR_END);
 }
 
 /// If `SIGCHLD` were left ignored, the kernel would reap nodes and workers, and nobody would learn how they ended.
@@ -142,7 +149,7 @@ pub fn note_stage(stage: Stage) {
         // Natively a program that a signal has killed does not wait for the reader of its output.
         threads::spawn(move || {
             while !comes_true(PATIENCE, |state| state.stage != stage) {
-                if is_full() {
+                if is_output_full() {
                     return interrupt(signal);
                 }
             }
@@ -212,6 +219,7 @@ fn take(signal: UserSignal) {
         Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
         _ => {
             change(|state| state.undecided += 1);
+            threads::spawn(make_room);
             threads::spawn(move || {
                 let has_ended = matches!(state().stage, Stage::Ended(_));
                 if !reaches_job(signal) {

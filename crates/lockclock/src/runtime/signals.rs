@@ -50,7 +50,7 @@ static AFTER_JUMP: OnceLock<fn()> = OnceLock::new();
 static HANDLED: AtomicU64 = AtomicU64::new(0);
 /// The last signal that has asked for an end and found no handler, or 0.
 static FATAL_REQUEST: AtomicI32 = AtomicI32::new(0);
-static ON_NEW_HANDLER: OnceLock<fn(c_int)> = OnceLock::new();
+static AROUND_ACTIONS: OnceLock<[fn(c_int); 2]> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
@@ -420,25 +420,27 @@ pub fn fatal_request() -> Option<c_int> {
     is_fatal_request(signal).then_some(signal)
 }
 
-/// Has `tell` called whenever the program has given a signal another handler.
-pub fn on_new_handler(tell: fn(c_int)) {
-    ON_NEW_HANDLER.get_or_init(|| tell);
+/// Has `ask` called before the program is given a signal's action, and `tell` whenever it has given one another handler.
+pub fn around_actions(ask: fn(c_int), tell: fn(c_int)) {
+    AROUND_ACTIONS.get_or_init(|| [ask, tell]);
 }
 
 /// [`replace_action`], when the program itself has asked for that.
 pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
+    AROUND_ACTIONS.get().inspect(|[ask, _]| ask(signal));
     let old = replace_action(signal, new)?;
     if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
-        ON_NEW_HANDLER.get().inspect(|tell| tell(signal));
+        AROUND_ACTIONS.get().inspect(|[_, tell]| tell(signal));
     }
     Some(old)
 }
 
-/// Whether a signal is a duplicate, or has been replayed to a program that has yet to install its handler.
+/// Whether a signal is a duplicate, is ignored for now, or has been replayed to a program that has yet to install its handler.
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
     Header::of(info).is(Mark::Replayed) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
         || !user_signals::admit(info)
+        || user_signals::is_ignored(info.si_signo)
 }
 
 fn as_handler<R>(work: impl FnOnce() -> R) -> R {

@@ -29,6 +29,29 @@ static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
 /// Whether an admitted one has been made pending again. A duplicate that has come just before has swallowed it, and stands for it.
 static IS_PUT_BACK: [AtomicBool; PASSED.len()] = [const { AtomicBool::new(false) }; _];
 
+/// While there is one, SIGINT is counted as a sending and then dropped, unless the program has blocked it.
+pub struct IgnoringInterrupts(());
+
+static IGNORERS: AtomicUsize = AtomicUsize::new(0);
+
+impl IgnoringInterrupts {
+    /// Lasts until it is dropped.
+    pub fn begin() -> Self {
+        IGNORERS.fetch_add(1, Relaxed);
+        Self(())
+    }
+}
+
+impl Drop for IgnoringInterrupts {
+    fn drop(&mut self) {
+        IGNORERS.fetch_sub(1, Relaxed);
+    }
+}
+
+pub(super) fn is_ignored(signal: c_int) -> bool {
+    signal == libc::SIGINT && IGNORERS.load(Relaxed) > 0
+}
+
 /// One sender's signals that have come by one route alone.
 #[derive(Clone, Copy, Default)]
 struct Unpaired {

@@ -171,7 +171,7 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
 }
 
 /// A child that sleeps for long, as in opening a named pipe or filling a pipe, may be waiting for its parent to return from `fork`.
-/// One that has made a thread `may_spin` for that.
+/// So may one that has stopped. One that has made a thread `may_spin` for that.
 fn await_request(
     child: &OwnedFd,
     process: libc::pid_t,
@@ -179,7 +179,8 @@ fn await_request(
     message: &mut [u8],
 ) -> rustix::io::Result<usize> {
     let is_asleep = || {
-        std::fs::read_to_string(format!("/proc/{process}/status")).is_ok_and(|it| it.contains("State:\tS"))
+        std::fs::read_to_string(format!("/proc/{process}/status"))
+            .is_ok_and(|it| ["S", "T", "t"].iter().any(|state| it.contains(&format!("State:\t{state}"))))
     };
     while retry_on_intr(|| poll(&mut [PollFd::new(child, PollFlags::IN)], Some(&LONGEST_SLEEP)))? == 0 {
         if may_spin || is_asleep() {

@@ -17,7 +17,7 @@ use crate::remote::mapped;
 use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
-use crate::trap::{confinement, forward, strays};
+use crate::trap::{confinement, delivery, forward, strays};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -159,7 +159,8 @@ interposers! {
     fn [fork]() -> pid_t where in_program() => fork_handlers::around(|| fork_for_program(None));
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
-        unlisted_children::counting(|| running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr))))
+        let run = move || real(command.as_deref().map_or(null(), CStr::as_ptr));
+        unlisted_children::counting(|| delivery::ignoring_interrupts(|| running_shell(run)))
     };
     fn [posix_spawn, posix_spawnp](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,

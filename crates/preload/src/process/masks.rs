@@ -3,6 +3,7 @@
 use crate::base::actions::Action;
 use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
+use crate::base::single_thread::IS_RUNNING_SHELL;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart;
 use crate::trap::{delivery, shelter};
@@ -32,6 +33,13 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
             if first == libc::SIGTERM as usize && restart::is_active() && runtime::inside() =>
         {
             return None;
+        }
+        // `system` would have the kernel discard it, and the command's duplicate would then pass for a new one.
+        libc::SYS_rt_sigaction
+            if first == libc::SIGINT as usize && IS_RUNNING_SHELL.get() && !runtime::inside() =>
+        {
+            // SAFETY: it only gives the old action.
+            return Some(unsafe { call.with(1, 0) }.make_staged());
         }
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
         libc::SYS_rt_sigsuspend if first != 0 => {

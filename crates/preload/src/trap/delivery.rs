@@ -15,12 +15,13 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{commons, single_thread};
 use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
-use lockclock::runtime;
+use lockclock::runtime::{self, user_signals::IgnoringInterrupts};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_sys::user_signal;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
+use std::cell::RefCell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
@@ -80,14 +81,53 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
     deliver(thread, sent);
 }
 
-/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
-pub fn tell_main_of_handler(signal: c_int) {
+/// Whether this is another thread than `main`, whose process has the action that counts for this signal.
+fn defers_to_main(signal: c_int) -> bool {
     // The kernel sends these to the thread that has caused them, and libraries change their handlers around every call.
     const OWN: [c_int; 11] = {
         use libc::*;
         [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGPIPE, SIGXFSZ, SIGCHLD, SIGPROF]
     };
-    if !in_program() || is_child() || me() == MAIN || OWN.contains(&signal) {
+    in_program() && !is_child() && me() != MAIN && SIGNALS.contains(&signal) && !OWN.contains(&signal)
+}
+
+/// To be called before this thread is given a signal's action, which it may put back later. Actions need no synchronisation.
+///
+/// A handler that installs itself again could not afford the RPC.
+pub fn adopt_mains_action(signal: c_int) {
+    if defers_to_main(signal) && !runtime::in_handler() {
+        remote::try_ask(MAIN, Disposition::of, signal).into_iter().for_each(Disposition::adopt);
+    }
+}
+
+/// Runs libc's `system`, during which the whole program ignores SIGINT.
+pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
+    thread_local! {
+        /// A deputy's ends with its caller, too.
+        static IGNORING: RefCell<Vec<IgnoringInterrupts>> = const { RefCell::new(Vec::new()) };
+    }
+    if !in_program() {
+        return system();
+    } else if me() == MAIN {
+        let _ignoring = IgnoringInterrupts::begin();
+        return system();
+    }
+    let in_main = |work: fn(())| runtime::on_private_stack(move || remote::try_ask(MAIN, work, ()));
+    in_main(|()| IGNORING.with_borrow_mut(|it| it.push(IgnoringInterrupts::begin())));
+    let result = system();
+    in_main(|()| {
+        // `main` may not have run since one came.
+        if is_unblocked(libc::SIGINT) {
+            take_here(Signals(0).with(libc::SIGINT));
+        }
+        IGNORING.with_borrow_mut(Vec::pop);
+    });
+    result
+}
+
+/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
+pub fn tell_main_of_handler(signal: c_int) {
+    if !defers_to_main(signal) {
         return;
     }
     if runtime::action_of(signal).sa_sigaction > libc::SIG_IGN && commons::may_publish() {

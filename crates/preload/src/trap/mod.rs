@@ -7,7 +7,7 @@ pub mod channels;
 pub mod confinement;
 pub mod delivery;
 pub mod dispatch;
-mod dying;
+pub mod dying;
 pub mod first_id;
 pub mod first_thread;
 pub mod forward;

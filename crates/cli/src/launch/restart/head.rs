@@ -147,7 +147,7 @@ fn forward_sigterm(events: Sender<Event>) -> io::Result<()> {
 fn interrupt(events: &Sender<Event>, signal: i32) {
     let _ = events.send(Event::Signal(signal));
     thread::sleep(signals::PATIENCE);
-    while !signals::is_full() {
+    while !lockclock_sys::descriptor::is_output_full() {
         thread::sleep(signals::PATIENCE);
     }
 }

@@ -22,6 +22,7 @@ use crate::base::signal_set::Signals;
 use crate::base::stop;
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
+use crate::trap::{delivery, dying};
 use crate::{atomics, fortran, remote, restart};
 use halt::{Order, Progress};
 use lockclock::runtime::{self, Deadline};
@@ -76,7 +77,7 @@ pub struct Manner {
 }
 
 pub fn start() {
-    runtime::on_new_handler(crate::trap::delivery::tell_main_of_handler);
+    runtime::around_actions(delivery::adopt_mains_action, delivery::tell_main_of_handler);
     halt::start(|order, absent| conduct(order, absent, false));
     runtime::on_crash(|| finish(Manner { status: None, flushes_files: false }));
 }
@@ -94,6 +95,7 @@ pub fn finish(manner: Manner) {
     }
     // No handler may run, and none could tell: in one process the program would be gone by now.
     Signals::ALL_BUT_TRAPS.block_exactly();
+    dying::IS_SUDDEN.set(!manner.flushes_files);
     runtime::pause::forbidden(|| {
         runtime::ordering::retire();
         output::flush_own();

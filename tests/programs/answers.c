@@ -1,0 +1,50 @@
+/* Ways in which a program meets a signal that asks for an end. The argument says which. */
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static const char *way;
+
+static int is(const char *word) { return strstr(way, word) != NULL; }
+static void leave(int signal) { _exit(42); }
+
+static void await(const char *name) {
+    while (access(name, F_OK)) usleep(10000);
+}
+
+static void *work(void *unused) {
+    sigset_t none;
+    sigemptyset(&none);
+    pthread_sigmask(SIG_SETMASK, &none, NULL);
+    while (is("prints")) puts("a line of output");
+    if (is("restores")) mkdir("begun", 0700), await("installed"), signal(SIGTERM, signal(SIGTERM, SIG_IGN));
+    if (is("system")) printf("%d\n", system("echo shell >&2; exec sleep 1000")), fflush(stdout);
+    fputs("ready\n", stderr);
+    for (;;) sleep(1);
+    return unused;
+}
+
+static void *rest(void *unused) {
+    for (;;) sleep(1);
+    return unused;
+}
+
+int main(int count, char **words) {
+    sigset_t all;
+    pthread_t thread;
+    way = words[count - 1];
+    sigfillset(&all);
+    if (is("stops") && !fork()) raise(SIGSTOP), execlp("true", "true", NULL);
+    if (is("blocks")) pthread_sigmask(SIG_BLOCK, &all, NULL);
+    if (is("prints") || is("system")) signal(SIGTERM, leave), signal(SIGINT, SIG_DFL);
+    if (is("company")) pthread_create(&thread, NULL, rest, NULL);
+    if (is("main")) work(NULL);
+    pthread_create(&thread, NULL, work, NULL);
+    if (is("exits")) pthread_exit(NULL);
+    if (is("restores")) await("begun"), signal(SIGTERM, leave), mkdir("installed", 0700), rest(NULL);
+    pthread_join(thread, NULL);
+}
