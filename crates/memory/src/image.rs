@@ -39,6 +39,16 @@ pub trait Image {
     /// These pages are about to be given to a worker. Until then, another process may find old bytes in a freed page.
     fn prepare(&mut self, _pages: Range<Page>) {}
 
+    /// No other block has a tripwire, by which a worker learns that it may look different.
+    fn armed(&self) -> Range<Block> {
+        Block(0)..Block(0)
+    }
+
+    /// Says that a block may, for another reason than a write through the image. Tells whether its tripwire was armed.
+    fn trip(&self, _block: Block) -> bool {
+        false
+    }
+
     /// A word that all share.
     fn word(&self, word: Word) -> &AtomicU32;
 

@@ -136,6 +136,11 @@ pub fn inspect<T>(look: impl FnOnce(&Worker) -> T) -> T {
     on_private_stack(move || with_driver(move |driver| look(driver.worker())))
 }
 
+/// The image's tripwires, once this worker's own stores have tripped them. It must be in no call.
+pub fn tripwires() -> &'static lockclock_sys::image::Tripwires {
+    on_private_stack(|| with_driver(|driver| (driver.trip_stored(), driver.memory().image.tripwires()).1))
+}
+
 /// Notes that a lock which is held has room for a [mark](barred). Tells whether any lock may have one.
 fn note_held(lock: LockId) -> bool {
     let job = &runtime().welcome.job;

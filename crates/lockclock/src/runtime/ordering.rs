@@ -41,6 +41,7 @@ const SHORTEST_TURN_NANOSECONDS: u64 = 1_000_000;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
+static WHILE_SHOWING: OnceLock<fn()> = OnceLock::new();
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 /// Whether the image may have stores from before they were ordered.
@@ -140,7 +141,11 @@ fn show_and_cede() {
         })
     };
     let pages = || (!HAS_EARLIER.swap(false, Relaxed)).then(|| with_driver(|it| it.privately_stored()));
-    let publish = || _ = super::call(Call::Show).expect("a publication is never refused");
+    let accompany = || _ = WHILE_SHOWING.get().inspect(|send| withholding(send));
+    let publish = || {
+        super::call(Call::Show).expect("a publication is never refused");
+        accompany();
+    };
     on_private_stack(|| {
         exempt::during(|| {
             finish_fault();
@@ -157,6 +162,8 @@ fn show_and_cede() {
                 interrupts::holding_readers(pages, publish);
                 let turn = TURN_PER_SHOWING * Mark::clock().saturating_sub(began);
                 TURN_NANOSECONDS.store(turn.min(LONGEST_TURN_NANOSECONDS), Relaxed);
+            } else {
+                accompany();
             }
             cede(false);
         })
@@ -167,6 +174,17 @@ fn show_and_cede() {
 /// anywhere in the program, and not at a call or a system call.
 pub fn before_showing(send: fn(bool)) {
     BEFORE_SHOWING.get_or_init(|| send);
+}
+
+/// Has `send` pass on what nobody may get without the stores, nor miss with them. They are published by then, and not yet seen.
+/// It must wait for no program.
+pub fn while_showing(send: fn()) {
+    WHILE_SHOWING.get_or_init(|| send);
+}
+
+/// Whether this thread is [`withholding`] its stores.
+pub fn is_withholding() -> bool {
+    IS_WITHHOLDING.get()
 }
 
 /// Runs `send`, which passes on such a thing, with no store shown meanwhile. The worker keeps its pages, so `send` must not wait

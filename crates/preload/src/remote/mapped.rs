@@ -58,16 +58,30 @@ impl Mapped {
         self.start..self.end
     }
 
+    /// Whether stores to it are to reach its file.
+    pub fn is_copy(&self) -> bool {
+        self.is_writable && !self.is_private
+    }
+
     pub fn owns(&self, address: usize) -> bool {
         !self.is_placed && self.range().contains(&address)
     }
 }
 
-pub struct Slots(List<Mapped, MAX_WINDOWS>);
+pub struct Slots {
+    all: List<Mapped, MAX_WINDOWS>,
+    version: u64,
+    has_had_copy: bool,
+}
 
 impl Slots {
+    /// It grows whenever an entry, or what is mapped in its window, has changed.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Mapped> {
-        self.0.iter().filter(|it| it.end != 0)
+        self.all.iter().filter(|it| it.end != 0)
     }
 
     pub fn followed(&self) -> impl Iterator<Item = &Mapped> {
@@ -75,19 +89,22 @@ impl Slots {
     }
 
     pub fn free_slot(&self) -> Option<usize> {
-        self.0.iter().position(|it| it.end == 0).or((!self.0.is_full()).then_some(self.0.len()))
+        self.all.iter().position(|it| it.end == 0).or((!self.all.is_full()).then_some(self.all.len()))
     }
 
     pub fn put(&mut self, mapped: Mapped) {
-        match self.0.get_mut(mapped.slot) {
+        self.has_had_copy |= mapped.is_copy();
+        self.version += 1;
+        match self.all.get_mut(mapped.slot) {
             Some(slot) => *slot = mapped,
-            None => self.0.push(mapped),
+            None => self.all.push(mapped),
         }
     }
 
     pub fn remove(&mut self, slot: usize) {
-        self.0[slot].end = 0;
-        self.0.truncate(self.iter().last().map_or(0, |last| last.slot + 1));
+        self.version += 1;
+        self.all[slot].end = 0;
+        self.all.truncate(self.iter().last().map_or(0, |last| last.slot + 1));
     }
 }
 
@@ -109,6 +126,14 @@ pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
 /// Whether any window is followed.
 pub fn are_any() -> bool {
     MAPPED.glance_at(|list| list.followed().next().is_some())
+}
+
+pub fn are_any_copies() -> bool {
+    MAPPED.glance_at(|list| list.followed().any(Mapped::is_copy))
+}
+
+pub fn have_been_copies() -> bool {
+    MAPPED.glance_at(|list| list.has_had_copy)
 }
 
 pub fn seems_mapped(inode: u64) -> bool {

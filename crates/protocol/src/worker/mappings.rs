@@ -41,6 +41,13 @@ pub(super) struct Mappings {
     openings: u32,
 }
 
+/// Says that the worker may find other bytes in a block, though nothing has been written to the image.
+pub(super) fn trip(block: Block, memory: &mut impl Memory) {
+    if memory.image().armed().contains(&block) {
+        memory.image().trip(block);
+    }
+}
+
 impl Mappings {
     fn sets(&self, block: Block) -> Sets {
         self.blocks.get(&block).copied().unwrap_or_default()
@@ -96,6 +103,9 @@ impl Mappings {
     }
 
     pub fn grant(&mut self, Grant { block, pages, access, is_blank }: Grant, memory: &mut impl Memory) {
+        if !is_blank && !(pages & self.sets(block).blank).is_empty() {
+            trip(block, memory);
+        }
         self.unmap(block, pages & self.sets(block).blank, memory);
         let sets = self.blocks.entry(block).or_default();
         sets.readable |= pages;
@@ -129,6 +139,19 @@ impl Mappings {
         memory.map(run.clone(), Access::Write);
         self.open_blocks.extend(Block::covering(run.clone()).map(|(block, _)| block));
         self.change(run, |sets, pages| (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages));
+    }
+
+    /// Trips the open blocks. Gives the open pages of those that were armed, and closes them, or they would be tripped for ever.
+    pub fn trip_open(&mut self, among: Range<Block>, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
+        let tripped = self.open_blocks.range(among).filter(|&&block| memory.image().trip(block));
+        let tripped = Vec::from_iter(tripped.map(|&block| (block, self.sets(block).open)));
+        for closing in tripped.chunks(CLOSED_TOGETHER) {
+            if !memory.crowded() {
+                self.openings = 0;
+                self.close(closing, memory);
+            }
+        }
+        tripped
     }
 
     /// Has the next fault open all that it can.
@@ -182,7 +205,10 @@ impl Mappings {
 
     fn close(&mut self, pages: &[(Block, PageSet)], memory: &mut impl Memory) {
         let open = pages.iter().flat_map(|&(block, pages)| block.pages(self.shut(block, pages).open));
-        runs(open).for_each(|run| memory.map(run, Access::Read));
+        for run in runs(open) {
+            memory.map(run.clone(), Access::Read);
+            Block::covering(run).for_each(|(block, _)| trip(block, memory));
+        }
     }
 
     /// Notes that these pages are no longer open, and gives what they were.
@@ -199,12 +225,17 @@ impl Mappings {
 
     /// Unmaps those of these pages that are mapped. The grants stay.
     pub fn unmap(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
-        runs(block.pages(self.shut(block, pages).mapped)).for_each(|run| memory.unmap(run));
+        let were = self.shut(block, pages);
+        runs(block.pages(were.mapped)).for_each(|run| memory.unmap(run));
+        if !were.open.is_empty() {
+            trip(block, memory);
+        }
         self.blocks.get_mut(&block).into_iter().for_each(|sets| sets.mapped &= !pages);
     }
 
     /// The node has taken back these pages altogether.
     pub fn revoke(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        trip(block, memory);
         self.unmap(block, pages, memory);
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         (sets.readable, sets.writable) = (sets.readable & !pages, sets.writable & !pages);

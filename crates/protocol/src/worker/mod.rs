@@ -146,6 +146,9 @@ impl Worker {
         if !matches!(call, Call::Touch { .. }) {
             self.end_pass(memory);
         }
+        if !matches!(call, Call::Touch { .. } | Call::Alive(_)) {
+            self.trip_stored(memory);
+        }
         self.outcome = Some(self.plan(call).map(|()| Answer::Done));
         self.advance(memory);
     }

@@ -1,7 +1,7 @@
 //! What faults and answers do to a worker's pages: which are the image's own, and which are private copies.
 
 use super::Worker;
-use super::mappings::CLOSED_TOGETHER;
+use super::mappings::{CLOSED_TOGETHER, trip};
 use super::plan::Step;
 use crate::types::call::{Access, Answer, Memory};
 use crate::wire::request::{Bypass, Done, Request};
@@ -138,6 +138,7 @@ impl Worker {
     /// Makes a copy of a page that is not granted, if that can go again at the unlock. Otherwise a fault asks again.
     pub(super) fn take_bypass(&mut self, bypass: &Bypass, memory: &mut impl Memory) {
         let &Bypass { page, offset, ref bytes } = bypass;
+        trip(page.block(), memory);
         if self.expects_order || self.unsifted(page).is_some() {
             return;
         }
@@ -231,6 +232,20 @@ impl Worker {
     /// Closes every open page, and remembers that it may have been written.
     pub(super) fn close(&mut self, memory: &mut impl Memory) {
         for (block, pages) in self.mappings.close_all(memory) {
+            *self.written.entry(block).or_default() |= pages;
+        }
+    }
+
+    /// Trips the tripwires of the blocks to which the program may have stored. No other worker is owed a store before a call has followed it.
+    pub fn trip_stored(&mut self, memory: &mut impl Memory) {
+        let armed = memory.image().armed();
+        if armed.is_empty() {
+            return;
+        }
+        let copies = self.copies.within(armed.start.start()..armed.end.start());
+        let own = copies.filter(|&page| self.copies.has_changed(page, memory)).chain(self.writes.pages());
+        Vec::from_iter(own).into_iter().for_each(|page| trip(page.block(), memory));
+        for (block, pages) in self.mappings.trip_open(armed, memory) {
             *self.written.entry(block).or_default() |= pages;
         }
     }

@@ -6,12 +6,15 @@
 
 mod holes;
 mod prefault;
+mod tripwires;
 mod windows;
+
+pub use tripwires::{Seen, Tripwires};
 
 use crate::descriptor::out_of_the_way;
 use holes::{Puncher, punch};
 use lockclock_memory::{
-    Address, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
+    Address, Block, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
 };
 use prefault::Prefaulter;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
@@ -26,12 +29,15 @@ use std::sync::atomic::AtomicU32;
 use windows::{Window, Windows};
 
 const WORDS_BYTES: usize = WORDS as usize * size_of::<AtomicU32>();
+/// All that lies beyond the last page.
+const TAIL_BYTES: usize = WORDS_BYTES + size_of::<Tripwires>();
 
 /// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
 pub struct ImageFile {
     file: OwnedFd,
     /// They lie beyond the last page, where no fetch or eviction reaches. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
+    tripwires: &'static Tripwires,
     windows: Windows,
     /// Each is started when it is first wanted.
     prefaulter: Option<Prefaulter>,
@@ -41,7 +47,7 @@ pub struct ImageFile {
 impl ImageFile {
     /// An image of zeroes.
     pub fn create() -> io::Result<Self> {
-        let size = Page::END.start().0 + WORDS_BYTES as u64;
+        let size = Page::END.start().0 + TAIL_BYTES as u64;
         if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < size) {
             return Err(io::Error::other(
                 "shared memory is a vast sparse file in memory; set `ulimit -f unlimited`",
@@ -51,7 +57,7 @@ impl ImageFile {
         ftruncate(&file, size)?;
         // A worker that could shrink the file could kill its node with SIGBUS.
         fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
-        Self::with(file)
+        Self::with(file).inspect(|image| image.tripwires.note_birth())
     }
 
     /// The image that a worker has inherited from its node.
@@ -60,10 +66,12 @@ impl ImageFile {
     }
 
     fn with(file: OwnedFd) -> io::Result<Self> {
-        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, WORDS_BYTES, true)?);
+        let window = std::mem::ManuallyDrop::new(Window::map(&file, Page::END.start().0, TAIL_BYTES, true)?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
-        Ok(Self { file, words, windows: Windows::default(), prefaulter: None, puncher: None })
+        // SAFETY: likewise.
+        let tripwires = unsafe { window.start.add(WORDS_BYTES).cast().as_ref() };
+        Ok(Self { file, words, tripwires, windows: Windows::default(), prefaulter: None, puncher: None })
     }
 
     /// From now on stores only by system calls. So no stray pointer of this process can reach a page that it has not been given.
@@ -76,6 +84,11 @@ impl ImageFile {
         &self.words[word.0 as usize]
     }
 
+    /// Each change that is made through an image trips them.
+    pub fn tripwires(&self) -> &'static Tripwires {
+        self.tripwires
+    }
+
     /// Stores in a page the bytes in which `now` differs from `twin`, and touches no others.
     pub fn store_changes(&mut self, page: Page, twin: &PageBytes, now: &PageBytes) {
         if !self.windows.are_writable {
@@ -83,7 +96,8 @@ impl ImageFile {
         }
         self.prepare(page..page.next());
         // SAFETY: the window holds the page.
-        unsafe { PageDiff::store_changes(twin, now, self.windows.on(&self.file, page.start())) }
+        unsafe { PageDiff::store_changes(twin, now, self.windows.on(&self.file, page.start())) };
+        self.tripwires.trip_all(page..page.next());
     }
 }
 
@@ -105,20 +119,23 @@ impl Image for ImageFile {
     }
 
     fn write(&mut self, Address(mut at): Address, mut bytes: &[u8]) {
-        self.prepare(Address(at).page()..Page((at + bytes.len() as u64).div_ceil(PAGE_SIZE as u64)));
+        let pages = Address(at).page()..Page((at + bytes.len() as u64).div_ceil(PAGE_SIZE as u64));
+        self.prepare(pages.clone());
         if Address(at).offset() + bytes.len() <= PAGE_SIZE
             && bytes.len() < PAGE_SIZE
             && self.windows.are_writable
             && let Some(start) = self.windows.if_frequent(&self.file, Address(at))
         {
             // SAFETY: the bytes lie within one page, which the window holds.
-            return unsafe { start.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+            unsafe { start.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+            bytes = &[];
         }
         while !bytes.is_empty() {
             let count = retry_on_intr(|| pwrite(&self.file, bytes, at))
                 .expect("cannot fill the image; is memory exhausted?");
             (bytes, at) = (&bytes[count..], at + count as u64);
         }
+        self.tripwires.trip_all(pages);
     }
 
     fn busy_page(&mut self, page: Page) -> PageBytes {
@@ -143,7 +160,16 @@ impl Image for ImageFile {
         }
         self.prepare(page..page.next());
         // SAFETY: the window holds the page.
-        unsafe { diff.store_to(self.windows.on(&self.file, page.start())) }
+        unsafe { diff.store_to(self.windows.on(&self.file, page.start())) };
+        self.tripwires.trip_all(page..page.next());
+    }
+
+    fn armed(&self) -> Range<Block> {
+        self.tripwires.bounds()
+    }
+
+    fn trip(&self, block: Block) -> bool {
+        self.tripwires.trip(block)
     }
 
     fn expect(&mut self, pages: Range<Page>) {

@@ -172,6 +172,10 @@ impl Driver {
         }
     }
 
+    pub fn trip_stored(&mut self) {
+        self.worker.trip_stored(&mut self.memory);
+    }
+
     pub fn close_alone(&mut self) {
         self.worker.close_alone(&mut self.memory);
     }

@@ -79,13 +79,8 @@ pub enum Writer<'a> {
 }
 
 impl Window {
-    /// Whether the file lacks any store that this thread sees. The window must be locked.
-    pub fn has_stores(&self) -> bool {
-        self.changed(&self.range).next().is_some()
-    }
-
     /// The pieces of `part`, each within one page, that hold stores which the file lacks.
-    fn changed(&self, part: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    pub(super) fn changed(&self, part: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
         let is_changed = |piece: &Range<usize>| {
             // SAFETY: both are the window's.
             self.twin_of(piece).is_some_and(|twin| unsafe { differs(piece.clone(), bytes(twin)) })
@@ -100,31 +95,34 @@ impl Window {
         } else if !is_alone() {
             insist(if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections });
         }
-        let has_written = self.locked(|window| {
-            if window.state.watcher.is_some() {
-                return None;
-            } else if window.state.is_forsaken {
-                return Some(false);
-            }
-            let foreign = unsaved::foreign(&part);
-            window.runs.shown(&part).iter().for_each(unsaved::list);
-            let changed = Vec::from_iter(window.changed(&part));
-            if (!changed.is_empty() || occasion == Occasion::Syncing)
-                && let Err(error) = window.write(&changed, &foreign, occasion)
-            {
-                stop(format_args!(
-                    "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
-                     or deleted only the thread that mapped it can reach it; call msync before that",
-                    window.trail.get().path
-                ));
-            }
-            Some(!changed.is_empty())
-        });
+        let parts = std::slice::from_ref(&part);
+        let has_written =
+            self.locked(|it| it.state.watcher.is_none().then(|| it.write_parts(parts, occasion)));
         has_written.unwrap_or_else(|| {
             self.settle();
             self.write_back(part, occasion);
             true
         })
+    }
+
+    /// The same for parts that are in order. The thread must have published, and then locked the window.
+    pub(super) fn write_parts(&mut self, parts: &[Range<usize>], occasion: Occasion) -> bool {
+        let (Some(first), Some(last), false) = (parts.first(), parts.last(), self.state.is_forsaken) else {
+            return false;
+        };
+        let foreign = unsaved::foreign(&(first.start..last.end));
+        parts.iter().flat_map(|part| self.runs.shown(part)).for_each(|run| unsaved::list(&run));
+        let changed = Vec::from_iter(parts.iter().flat_map(|part| self.changed(part)));
+        if (!changed.is_empty() || occasion == Occasion::Syncing)
+            && let Err(error) = self.write(&changed, &foreign, occasion)
+        {
+            stop(format_args!(
+                "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
+                 or deleted only the thread that mapped it can reach it; call msync before that",
+                self.trail.get().path
+            ));
+        }
+        !changed.is_empty()
     }
 
     fn write(

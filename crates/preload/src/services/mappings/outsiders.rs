@@ -39,7 +39,7 @@ const PASSES_IN_BURST: u32 = 8;
 /// Another burst may begin after so many times as long as the last write-back took.
 const RESTS_BETWEEN_BURSTS: u32 = 200;
 /// A file's first bytes often announce the rest to readers that hold no lock, so before a lock or a sign they are written last.
-const HEAD_BYTES: u64 = 128;
+pub(super) const HEAD_BYTES: u64 = 128;
 const ALL: Range<u64> = 0..u64::MAX;
 
 /// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
@@ -230,17 +230,19 @@ impl Window {
     }
 
     /// False if there were none.
-    pub(super) fn give_all_stores(&mut self) -> bool {
+    fn give_all_stores(&mut self) -> bool {
         self.give_stores(&(HEAD_BYTES..u64::MAX)) | self.give_stores(&(0..HEAD_BYTES))
     }
 
-    /// False if there were none. A file that this thread cannot reach is passed over, since the program has not asked for it.
+    /// A file that this thread cannot reach is passed over, since the program has not asked for it. The window must be locked.
+    pub(super) fn can_write(&mut self) -> bool {
+        self.state.twin.is_some()
+            && (self.state.kept.is_some() || self.reach().with_file(OFlags::PATH, |_| ()).is_some())
+    }
+
+    /// False if there were none.
     fn give_stores(&mut self, offsets: &Range<u64>) -> bool {
-        let can_write = |it: &mut Self| {
-            it.state.twin.is_some()
-                && (it.state.kept.is_some() || it.reach().with_file(OFlags::PATH, |_| ()).is_some())
-        };
-        self.locked(can_write) && self.write_back(self.showing(offsets), Occasion::Reading)
+        self.locked(Self::can_write) && self.write_back(self.showing(offsets), Occasion::Reading)
     }
 }
 

@@ -3,21 +3,23 @@
 //! So does the program's own next run, after a kill, go by its file of progress. Copies are therefore written back before each sign.
 //! They catch up after a call by which the program may have been given one.
 //!
-//! That is a pass over each copy, since no worker knows which pages have been stored to. Small ones always get it. Passes over large ones
-//! have a [`Budget`], which only signs in quick succession exhaust. A write-back is then owed, and made at a later sign or wait.
+//! A write-back looks only at the blocks whose [tripwires](lockclock_sys::image::Tripwires) say that they may have changed since this thread's last.
+//! If there are none, it makes no call. Catching up is a pass over the whole file, so for large ones it has a [`Budget`].
 
-use super::outsiders::{SMALL_BYTES, beside_watch};
+use super::contents::{Occasion, Writer};
+use super::outsiders::{HEAD_BYTES, SMALL_BYTES, beside_watch};
 use super::publish_quietly;
+use super::runs::clamp;
 use super::windows::{Window, for_each, may_fill};
 use crate::base::context::{Flag, Solo, in_program, is_child};
 use crate::base::halting::IS_HALTED;
 use crate::base::neighbours::neighbours;
-use crate::remote::mapped::{MAPPED, Mapped};
+use crate::remote::mapped::{self, MAPPED, Mapped, Slots};
 use crate::synchronisation;
 use lockclock::runtime;
 use lockclock_sys::clock;
-use rustc_hash::FxBuildHasher;
-use std::hash::BuildHasher;
+use lockclock_sys::image::Seen;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A thread earns time for passes at this fraction of the time that it spends otherwise.
@@ -48,20 +50,73 @@ impl Budget {
     }
 }
 
-static BUDGET: Solo<Budget> = Solo::new();
-/// A hash of the copies' files, if the last pass found that none has a name. It spares the locks of later ones.
-static NAMELESS: Solo<Option<u64>> = Solo::new();
-static IS_OWED: Flag = Flag::new();
-
-fn is_copy(mapped: &Mapped) -> bool {
-    mapped.is_writable && !mapped.is_private
+/// The copies, as of this thread's last write-back.
+#[derive(Default)]
+struct Written {
+    /// The version of their list, and whether a child may have been running.
+    circumstances: Option<(u64, bool)>,
+    /// The runs that another program could be using, by their starts.
+    runs: BTreeMap<usize, Seen>,
 }
+
+impl Written {
+    fn is_current(&mut self, may_have_children: bool) -> bool {
+        let wires = runtime::tripwires();
+        self.circumstances == Some((MAPPED.glance_at(Slots::version), may_have_children))
+            && self.runs.values_mut().all(|run| run.is_current(wires))
+    }
+
+    fn renew(&mut self, may_have_children: bool) {
+        synchronisation::before_rpc();
+        publish_quietly();
+        IS_OWED.set(false);
+        let mut earlier = std::mem::take(&mut self.runs);
+        MAPPED.with(|list| {
+            self.circumstances = Some((list.version(), may_have_children));
+            for listed in list.followed().filter(|it| it.is_copy()) {
+                let give = |window: &mut Window| self.give(window, &mut earlier, may_have_children);
+                beside_watch(Window::of(listed), |window| window.locked(give));
+            }
+        });
+    }
+
+    /// Writes a locked window back.
+    fn give(&mut self, window: &mut Window, earlier: &mut BTreeMap<usize, Seen>, may_have_children: bool) {
+        if window.state.watcher.is_some() {
+            // A write-back that a child has been spared stays so until that has answered. It may be opening the file just now.
+            return IS_OWED.set(true);
+        } else if window.trail.get().is_of_removed() && !may_have_children {
+            return;
+        }
+        let (wires, mut parts) = (runtime::tripwires(), Vec::new());
+        for run in window.runs.shown(&window.range) {
+            let known = earlier.remove(&run.start).filter(|it| *it.range() == run);
+            parts.extend(self.runs.entry(run.start).or_insert(known.unwrap_or(Seen::new(run))).renew(wires));
+        }
+        let changed = Vec::from_iter(parts.iter().flat_map(|part| window.changed(part)));
+        if changed.is_empty() || !window.can_write() {
+            return;
+        }
+        for part in parts.iter().filter(|_| may_have_children) {
+            // This stops the job if a child has changed the same byte, which may have been later.
+            window.catch_up(&(window.offset_of(part.start)..window.offset_of(part.end)), Writer::Other);
+        }
+        for offsets in [HEAD_BYTES..u64::MAX, 0..HEAD_BYTES] {
+            let within = changed.iter().map(|piece| clamp(piece, &window.showing(&offsets)));
+            window.write_parts(&Vec::from_iter(within.filter(|it| !it.is_empty())), Occasion::Reading);
+        }
+    }
+}
+
+static BUDGET: Solo<Budget> = Solo::new();
+static WRITTEN: Solo<Written> = Solo::new();
+static IS_OWED: Flag = Flag::new();
 
 /// Whether there is any copy, and this thread is at a place where it can pass over that. A section that must stay whole gives no sign.
 pub fn apply() -> bool {
     in_program()
         && !runtime::in_handler()
-        && MAPPED.glance_at(|list| list.followed().any(is_copy))
+        && mapped::are_any_copies()
         && !(is_child() || IS_HALTED.get() || runtime::is_in_call())
         && may_fill()
 }
@@ -72,16 +127,11 @@ pub fn before_giving() {
         return;
     }
     let may_have_children = (neighbours().may_have_children)();
-    let write_back = |window: &mut Window| {
-        if window.locked(|it| it.has_stores()) {
-            if may_have_children {
-                // This stops the job if a child has changed the same byte, which may have been later.
-                window.catch_up_with_others();
-            }
-            window.give_all_stores();
+    WRITTEN.with(|written| {
+        if IS_OWED.get() || !written.is_current(may_have_children) {
+            written.renew(may_have_children);
         }
-    };
-    IS_OWED.set(!pass(write_back));
+    });
 }
 
 /// To be called before it waits, perhaps for the answer to one.
@@ -94,49 +144,34 @@ pub fn before_waiting() {
 /// To be called when it may have been given one.
 pub fn after_taking() {
     if apply() {
-        pass(Window::catch_up_with_others);
+        catch_up();
         publish_quietly();
     }
 }
 
-/// Runs `work` on each copy that another program could be using. False if any has been left out.
-fn pass(work: impl Fn(&mut Window)) -> bool {
-    let may_have_children = (neighbours().may_have_children)();
-    let files = MAPPED.glance_at(|list| {
-        list.followed()
-            .filter(|it| is_copy(it))
-            .fold(0, |sum, it| FxBuildHasher.hash_one((sum, it.slot, it.file.inode)))
-    });
-    if !may_have_children && NAMELESS.with(|it| *it == Some(files)) {
-        return true;
-    }
+/// Has each copy catch up that another program could be using.
+fn catch_up() {
     synchronisation::before_rpc();
-    let mut has_any = false;
+    let may_have_children = (neighbours().may_have_children)();
     let permits = BUDGET.with(|budget| budget.permits(clock::now()));
-    let (mut room, mut has_large, mut is_whole) = (SMALL_BYTES, false, true);
+    let (mut room, mut has_large) = (SMALL_BYTES, false);
     let visit = |window: &mut Window| {
         let (bytes, trail, watcher) = window.locked(|it| (it.runs.bytes(), it.trail.get(), it.state.watcher));
         if trail.is_of_removed() && !may_have_children {
             return;
-        }
-        has_any = true;
-        if let Some(rest) = room.checked_sub(bytes) {
+        } else if let Some(rest) = room.checked_sub(bytes) {
             room = rest;
         } else if permits && watcher.is_none() {
             has_large = true;
         } else {
-            // A write-back that a child has been spared stays so until that has answered. It may be opening the file just now.
-            is_whole = false;
             return;
         }
-        beside_watch(window, &work);
+        beside_watch(window, Window::catch_up_with_others);
     };
-    runtime::privately(|| for_each(is_copy, visit));
-    NAMELESS.with(|it| *it = (!has_any).then_some(files));
+    runtime::privately(|| for_each(Mapped::is_copy, visit));
     if has_large {
         BUDGET.with(|budget| budget.charge(clock::now()));
     }
-    is_whole
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@
 
 pub mod by_name;
 mod held;
+pub mod parked;
 pub mod real_file;
 pub mod stand_ins;
 
@@ -68,6 +69,8 @@ pub static IS_AWAITING_READER: Flag = Flag::new();
 pub static IS_PRINTING_EARLY: Flag = Flag::new();
 /// Whether it is emptying one [before its stores are shown](before_showing), when it can make no call.
 static IS_SHOWING: Flag = Flag::new();
+/// Whether what it sends of standard output is to be [parked].
+static IS_PARKING: Flag = Flag::new();
 static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
@@ -143,6 +146,9 @@ pub fn before(call: &Call) {
              parts of its own; print under a mutex instead"
         ));
     }
+    if LINES.with(|[line, _]| line.owed_before(call, is_locked) > 0) {
+        release_parked();
+    }
     for index in 0..2 {
         send_unasked(index, |line| line.owed_before(call, is_locked && index == 0));
     }
@@ -167,6 +173,36 @@ pub fn note_libraries() {
 /// Sends on what this thread has printed, before its [ordered stores](runtime::ordering) are shown. One of them may pass the turn
 /// to print. A buffer that could be in use is left alone, and before a lock an unfinished line still waits.
 pub fn before_showing(may_be_anywhere: bool) {
+    let send = || send_before_showing(may_be_anywhere);
+    if parked::is_in_use() && may_park() { IS_PARKING.during(send) } else { send() }
+}
+
+/// Whether what this thread prints to standard output would natively stay in a buffer, and goes by way of `main`.
+fn may_park() -> bool {
+    !(sends_lines() || may_wait_for_a_thread() || streams().is_tagged)
+}
+
+/// Has all output written that any thread has parked. Mapped files get their stores first.
+fn release_parked() {
+    parked::look_for_copies();
+    if parked::is_in_use() && !runtime::ordering::is_withholding() && !IS_PAST_MAIN.get() {
+        parked::release(write_parked);
+    } else if me() == MAIN && !parked::is_in_use() && runtime::ordering::has_begun() {
+        write_parked(usize::MAX);
+    }
+}
+
+fn write_parked(end: usize) {
+    let write = || remote::try_ask(MAIN, |end| print_after(end, 0, &[], false).map(drop), end);
+    if let Some(Err(error)) = IS_AWAITING_READER.during(write) {
+        if error == libc::EPIPE && !is_printer() {
+            signals::raise(libc::SIGPIPE);
+        }
+        owe(0, error);
+    }
+}
+
+fn send_before_showing(may_be_anywhere: bool) {
     if !is_sending() && !may_wait_for_a_thread() {
         send_finished();
     }
@@ -235,6 +271,7 @@ fn mark_failed(index: usize) {
 pub fn with_owed(stream: *mut FILE, result: c_int) -> c_int {
     let Some(streams) = STREAMS.get().filter(|_| in_program()) else { return result };
     if [0, streams.files[0]].contains(&stream.addr()) {
+        release_parked();
         send_finished();
     }
     (neighbours().show_unseen_writes)();
@@ -294,7 +331,10 @@ pub fn note_unlocked(stream: *mut FILE) {
 pub fn begin_call(index: usize) {
     // In a strict job what it prints leaves without a write, at a moment when no mapping can be written back.
     if runtime::ordering::has_begun() && !is_in_call() {
-        (neighbours().before_sign)();
+        parked::look_for_copies();
+        if index != 0 || !may_park() || parked::is_full() {
+            release_parked();
+        }
     }
     CALLS[index].fetch_add(1, Relaxed);
 }
@@ -305,8 +345,10 @@ fn is_in_call() -> bool {
 
 /// To be told of a write that [comes before stores](comes_before_stores), before those are withheld.
 pub fn before_printing() {
-    if !(IS_SHOWING.get() || runtime::ordering::has_begun() && is_in_call()) {
+    if !runtime::ordering::has_begun() {
         (neighbours().before_sign)();
+    } else if !IS_SHOWING.get() && !is_in_call() {
+        release_parked();
     }
 }
 
@@ -349,6 +391,7 @@ fn take_finished(buffered: &[u8]) {
         line.len() >= libc::BUFSIZ as usize && line.is_due(&[])
     });
     if is_full {
+        release_parked();
         send_finished();
     }
 }
@@ -361,6 +404,7 @@ fn send_finished() {
 
 /// Sends on the unfinished lines.
 pub fn flush_own() {
+    release_parked();
     (0..2).for_each(|index| send_unasked(index, |line| line.len()));
 }
 
@@ -400,6 +444,7 @@ pub fn flush_for_good() {
 
 /// The same once the job has ended, and `main` may be gone. For the process's first thread, whose writes are not trapped.
 pub fn flush_without_main() {
+    _ = write_all(0, &parked::take(usize::MAX));
     LINES.with(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
             // No program is left to be told, and `exit` tells of no such error either.
@@ -436,9 +481,10 @@ pub fn before_other_write(call: SystemCall) {
         _ => call.target().map(|span| span.descriptor),
     };
     let Some(descriptor) = descriptor else { return };
+    parked::look_for_copies();
     if !is_printer()
         || STREAMS.get().is_none()
-        || LINES.with(|lines| lines.iter().all(|line| line.len() == 0))
+        || !parked::is_in_use() && LINES.with(|lines| lines.iter().all(|line| line.len() == 0))
     {
         return;
     }
@@ -524,10 +570,14 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
         let was_waiting = IS_AWAITING_READER.replace(true);
         let outcome = if text.is_empty() || is_rank() {
             write_all(index, &text)
+        } else if index == 0 && IS_PARKING.get() {
+            parked::add(&text);
+            Ok(())
         } else if is_printer() || is_tagged() {
-            print((index, text.into(), may_be_mapped)).map(note)
+            print((parked::is_in_use(), index, text.into(), may_be_mapped)).map(note)
         } else {
-            let printed = remote::try_ask(MAIN, print, (index, text.into(), may_be_mapped));
+            let printed =
+                remote::try_ask(MAIN, print, (parked::is_in_use(), index, text.into(), may_be_mapped));
             let outcome = printed.unwrap_or(Ok(None)).map(note);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
@@ -540,13 +590,25 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
 }
 
 /// Writes to this process's standard output or error. If that `may_be_mapped` and is a file, says where.
-fn print((index, text, may_be_mapped): (usize, ByteBuf, bool)) -> Result<Option<Written>, c_int> {
+///
+/// What is still parked does not come before the text of a thread that `has_released` it.
+fn print(
+    (has_released, index, text, may_be_mapped): (bool, usize, ByteBuf, bool),
+) -> Result<Option<Written>, c_int> {
+    print_after(if has_released { 0 } else { usize::MAX }, index, &text, may_be_mapped)
+}
+
+/// The same, after what is parked up to this `end`.
+fn print_after(end: usize, index: usize, text: &[u8], may_be_mapped: bool) -> Result<Option<Written>, c_int> {
     // Deputies could not finish their RPCs while a thread stood still with the turn.
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");
+        if index == 0 {
+            write_all(index, &parked::take(end))?;
+        }
         let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
         let before = may_be_mapped.then(|| tell(stream).ok()).flatten();
-        write_all(index, &text)?;
+        write_all(index, text)?;
         Ok(before.and_then(|before| {
             let (inode, end) = (regular(stream.as_raw_fd())?.st_ino, tell(stream).ok()?);
             Some(Written { inode, offsets: before.min(end.saturating_sub(text.len() as u64))..end })

@@ -140,7 +140,7 @@ pub fn attend_to(parent: WorkerId) {
 
 fn carry(index: usize, inode: u64, bytes: ByteBuf) {
     let write = |(index, inode, bytes): (usize, u64, ByteBuf)| {
-        (inodes()[index] == Some(inode)).then(|| print((index, bytes, false)).map(drop))
+        (inodes()[index] == Some(inode)).then(|| print((false, index, bytes, false)).map(drop))
     };
     match remote::try_ask(MAIN, write, (index, inode, bytes.clone())) {
         // The child would have died of that, and its reader does not want the rest.
@@ -155,7 +155,7 @@ fn carry(index: usize, inode: u64, bytes: ByteBuf) {
                  to the job's output; start that child in main"
             ));
             // Nobody is left to be told.
-            _ = runtime::privately(|| print((index, bytes, false)));
+            _ = runtime::privately(|| print((false, index, bytes, false)));
         }
     }
 }
