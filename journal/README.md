@@ -351,6 +351,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [A `signalfd` shows a signal once](1460-a-signalfd-shows-a-signal-once.md)
 - [Signals that ask for an end](1740-signals-that-ask-for-an-end.md)
 - [Stores reach a mapped file before any sign](1741-signs.md)
+- [Tripwires](1830-tripwires.md)
 - [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)
 - [Whose SIGTERM it is](1372-whose-sigterm.md)
 - [Output that stays a file](1373-output-that-stays-a-file.md)

@@ -22,7 +22,7 @@ static void *work(void *unused) {
     pthread_sigmask(SIG_SETMASK, &none, NULL);
     while (is("prints")) puts("a line of output");
     if (is("restores")) mkdir("begun", 0700), await("installed"), signal(SIGTERM, signal(SIGTERM, SIG_IGN));
-    if (is("system")) printf("%d\n", system("echo shell >&2; exec sleep 1000")), fflush(stdout);
+    if (is("system")) printf("%d\n", system("exec ./answers child")), fflush(stdout);
     fputs("ready\n", stderr);
     for (;;) sleep(1);
     return unused;
@@ -38,6 +38,7 @@ int main(int count, char **words) {
     pthread_t thread;
     way = words[count - 1];
     sigfillset(&all);
+    if (is("child")) fputs("shell\n", stderr), rest(NULL);
     if (is("stops") && !fork()) raise(SIGSTOP), execlp("true", "true", NULL);
     if (is("blocks")) pthread_sigmask(SIG_BLOCK, &all, NULL);
     if (is("prints") || is("system")) signal(SIGTERM, leave), signal(SIGINT, SIG_DFL);

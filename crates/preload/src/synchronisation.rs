@@ -3,7 +3,7 @@
 //! Many parts of the runtime have something to do at that moment, and some of them synchronise in their turn. So none is
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
-use crate::base::context::{in_program, is_alone, me};
+use crate::base::context::{Flag, in_program, is_alone, me};
 use crate::base::{commons, single_thread};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
@@ -29,6 +29,8 @@ pub struct Duties {
 static DUTIES: OnceLock<Duties> = OnceLock::new();
 /// The call by which the program's thread is synchronising: 0 for none, [`A_WAIT`], or else its number.
 pub static PRESENT_CALL: AtomicU64 = AtomicU64::new(0);
+/// Whether the program may have heard from another thread by a call, a pipe or a signal, since that was last cleared.
+pub static HAS_HEARD: Flag = Flag::new();
 static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
 /// Stands for any call that is made in order to wait for others, as a join is. Taking a mutex need not be.
 pub const A_WAIT: u64 = u64::MAX;
@@ -97,6 +99,7 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     let outer = PRESENT_CALL.swap(if is_wait { A_WAIT } else { NEXT_NUMBER.fetch_add(1, Relaxed) }, Relaxed);
     let outcome = runtime::call_until(call, deadline);
     PRESENT_CALL.store(outer, Relaxed);
+    HAS_HEARD.set(true);
     (duties.after)();
     if ends_section && outcome.is_ok() {
         single_thread::begin_again();
@@ -128,6 +131,7 @@ pub fn pass_on_if_ordered() {
 
 /// Shows a thread that may have been told something what others have published.
 pub fn refresh() {
+    HAS_HEARD.set(true);
     if !is_alone() && !runtime::in_handler() {
         let _ = runtime::call(Call::Alive(me()));
         if let Some(duties) = duties() {

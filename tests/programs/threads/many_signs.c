@@ -60,7 +60,7 @@ static int read_signs(void) {
         char byte = 0;
         if (file < 0) file = open("data", O_RDONLY);
         if (number != count) return printf("line %ld came for %ld\n", number, count), 0;
-        if (pread(file, &byte, 1, offset) != 1 || !byte) return printf("line %ld came before its store\n", count), 0;
+        if (pread(file, &byte, 1, offset) != 1 || byte != 1) return printf("line %ld came before its store\n", count), 0;
     }
     return printf("%ld\n", count), 0;
 }
@@ -70,7 +70,8 @@ int main(int count, char **words) {
     if (count < 4) return read_signs();
     length = atol(words[2]) << 20, traces = atol(words[3]);
     int file = open("data", O_RDWR | O_CREAT | O_TRUNC, 0600), team = is("print") ? 1 : THREADS;
-    if (ftruncate(file, length)) return 1;
+    for (long end = 4096; end <= length; end += 4096)
+        if (pwrite(file, "\2", 1, end - 1) != 1) return 1;
     mapping = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     pthread_t threads[THREADS];
     pthread_barrier_init(&barrier, NULL, THREADS);

@@ -65,7 +65,7 @@ static void *store_later(void *number) {
 /* Threads that have one mutex at different addresses wake each other only if it is of the kind that processes share. */
 static void write_shared_mutex(void) {
     pthread_mutexattr_t kind;
-    pthread_mutex_t mutex;
+    static pthread_mutex_t mutex;
     CHECK(pthread_mutexattr_init(&kind) == 0 && pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED) == 0);
     CHECK(pthread_mutex_init(&mutex, &kind) == 0 && pwrite(writing, &mutex, sizeof mutex, 0) == sizeof mutex);
 }

@@ -26,3 +26,39 @@ fn so_does_output_in_a_strict_job() {
     sandbox.compile_plain("tests/programs/threads/mapped_signs.c", &[]);
     ["print 4", "print 4 thread"].into_iter().for_each(|arguments| gives_store(&sandbox, arguments));
 }
+
+/// How many lines `many_signs.c` has printed in order, each after its store.
+fn signs_taken(sandbox: &Sandbox, options: &str, arguments: &str) -> String {
+    let script = format!("./lockclock run {options} -- ./many_signs {arguments} | ./many_signs read");
+    sandbox.shell(&script).finish().success()
+}
+
+fn follows_other_threads_stores(sandbox: &Sandbox, all_options: &[&str]) {
+    for options in all_options {
+        for way in ["barrier", "mutex", "flag"] {
+            assert_eq!(signs_taken(sandbox, options, &format!("{way} 32 20000")), "89\n", "{options} {way}");
+        }
+    }
+}
+
+#[test]
+fn after_a_long_log_a_sign_still_follows_every_threads_stores() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/threads/many_signs.c", &[]);
+    follows_other_threads_stores(&sandbox, &["", "--workers-per-node 3"]);
+}
+
+#[test]
+fn a_log_does_not_fetch_a_mapping_again_that_the_cache_has_no_room_for() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/threads/many_signs.c", &[]);
+    assert_eq!(signs_taken(&sandbox, "--cache 16M", "print 64 100000"), "100000\n");
+}
+
+#[test]
+fn a_strict_jobs_buffered_lines_keep_their_order_and_follow_their_stores() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_plain("tests/programs/threads/many_signs.c", &[]);
+    follows_other_threads_stores(&sandbox, &[""]);
+    assert_eq!(signs_taken(&sandbox, "", "print 1 0"), "100000\n");
+}

@@ -141,6 +141,13 @@ pub fn tripwires() -> &'static lockclock_sys::image::Tripwires {
     on_private_stack(|| with_driver(|driver| (driver.trip_stored(), driver.memory().image.tripwires()).1))
 }
 
+/// The blocks that those have tripped since this was last asked, unless it never was. With the number of the latest interrupt.
+pub fn take_stored() -> Option<(std::collections::BTreeSet<lockclock_memory::Block>, u32)> {
+    on_private_stack(|| {
+        with_driver(|driver| Some((driver.between_calls()?.0.take_stored()?, driver.interrupt().latest())))
+    })
+}
+
 /// Notes that a lock which is held has room for a [mark](barred). Tells whether any lock may have one.
 fn note_held(lock: LockId) -> bool {
     let job = &runtime().welcome.job;

@@ -39,6 +39,8 @@ pub(super) struct Mappings {
     costly: BTreeSet<Block>,
     /// Faults that have opened pages since all were closed.
     openings: u32,
+    /// Once that has been asked: the blocks with tripwires to which the worker itself may have stored since.
+    pub stored: Option<BTreeSet<Block>>,
 }
 
 /// Says that the worker may find other bytes in a block, though nothing has been written to the image.
@@ -141,8 +143,17 @@ impl Mappings {
         self.change(run, |sets, pages| (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages));
     }
 
+    /// Trips a block to which the worker itself may have stored.
+    pub fn trip_own(&mut self, block: Block, memory: &mut impl Memory) {
+        if memory.image().armed().contains(&block) {
+            memory.image().trip(block);
+            self.stored.iter_mut().for_each(|stored| _ = stored.insert(block));
+        }
+    }
+
     /// Trips the open blocks. Gives the open pages of those that were armed, and closes them, or they would be tripped for ever.
     pub fn trip_open(&mut self, among: Range<Block>, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
+        self.stored.iter_mut().for_each(|stored| stored.extend(self.open_blocks.range(among.clone())));
         let tripped = self.open_blocks.range(among).filter(|&&block| memory.image().trip(block));
         let tripped = Vec::from_iter(tripped.map(|&block| (block, self.sets(block).open)));
         for closing in tripped.chunks(CLOSED_TOGETHER) {
@@ -205,9 +216,9 @@ impl Mappings {
 
     fn close(&mut self, pages: &[(Block, PageSet)], memory: &mut impl Memory) {
         let open = pages.iter().flat_map(|&(block, pages)| block.pages(self.shut(block, pages).open));
-        for run in runs(open) {
+        for run in Vec::from_iter(runs(open)) {
             memory.map(run.clone(), Access::Read);
-            Block::covering(run).for_each(|(block, _)| trip(block, memory));
+            Block::covering(run).for_each(|(block, _)| self.trip_own(block, memory));
         }
     }
 
@@ -228,7 +239,7 @@ impl Mappings {
         let were = self.shut(block, pages);
         runs(block.pages(were.mapped)).for_each(|run| memory.unmap(run));
         if !were.open.is_empty() {
-            trip(block, memory);
+            self.trip_own(block, memory);
         }
         self.blocks.get_mut(&block).into_iter().for_each(|sets| sets.mapped &= !pages);
     }

@@ -7,6 +7,7 @@ use crate::types::call::{Access, Answer, Memory};
 use crate::wire::request::{Bypass, Done, Request};
 use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -244,10 +245,15 @@ impl Worker {
         }
         let copies = self.copies.within(armed.start.start()..armed.end.start());
         let own = copies.filter(|&page| self.copies.has_changed(page, memory)).chain(self.writes.pages());
-        Vec::from_iter(own).into_iter().for_each(|page| trip(page.block(), memory));
+        Vec::from_iter(own).into_iter().for_each(|page| self.mappings.trip_own(page.block(), memory));
         for (block, pages) in self.mappings.trip_open(armed, memory) {
             *self.written.entry(block).or_default() |= pages;
         }
+    }
+
+    /// The blocks that it has tripped so since it was last asked. `None` the first time.
+    pub fn take_stored(&mut self) -> Option<BTreeSet<Block>> {
+        self.mappings.stored.replace(BTreeSet::new())
     }
 
     /// Drops the copies that have not changed for a while. All have just been compared.

@@ -104,8 +104,8 @@ impl Seen {
         is_current
     }
 
-    /// Gives the parts that may have changed since they were last given. The caller must go on to look at them.
-    pub fn renew(&mut self, wires: &Tripwires) -> Vec<Range<usize>> {
+    /// Gives the parts that may have changed since they were last given, if their blocks are wanted. The caller must go on to look at them.
+    pub fn renew(&mut self, wires: &Tripwires, is_wanted: impl Fn(Block) -> bool) -> Vec<Range<usize>> {
         let (blocks, birth) = (self.blocks(), wires.birth.load(SeqCst));
         if std::mem::replace(&mut self.birth, birth) != birth {
             self.counts = vec![0; (blocks.end - blocks.start) as usize];
@@ -116,7 +116,10 @@ impl Seen {
         let mut parts: Vec<Range<usize>> = Vec::new();
         for (block, seen) in blocks.map(Block).zip(&mut self.counts) {
             let count = wires.count(block);
-            if *seen == 0 || *seen != count.load(SeqCst) {
+            let is_tripped = *seen == 0 || *seen != count.load(SeqCst);
+            if is_tripped && !is_wanted(block) {
+                self.trips = u64::MAX;
+            } else if is_tripped {
                 *seen = count.fetch_or(1, SeqCst) | 1;
                 let [start, end] = [block, block.next()]
                     .map(|it| (it.start().start().0 as usize).clamp(self.range.start, self.range.end));

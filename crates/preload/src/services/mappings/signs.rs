@@ -15,11 +15,14 @@ use crate::base::context::{Flag, Solo, in_program, is_child};
 use crate::base::halting::IS_HALTED;
 use crate::base::neighbours::neighbours;
 use crate::remote::mapped::{self, MAPPED, Mapped, Slots};
-use crate::synchronisation;
+use crate::restart;
+use crate::synchronisation::{self, HAS_HEARD};
 use lockclock::runtime;
+use lockclock_memory::Block;
 use lockclock_sys::clock;
 use lockclock_sys::image::Seen;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// A thread earns time for passes at this fraction of the time that it spends otherwise.
@@ -57,13 +60,32 @@ struct Written {
     circumstances: Option<(u64, bool)>,
     /// The runs that another program could be using, by their starts.
     runs: BTreeMap<usize, Seen>,
+    /// If only the thread's own stores can be owed: their blocks.
+    own: Option<BTreeSet<Block>>,
+    /// How many interrupts and signals it had had at its last sign, and how often it had been brought back.
+    news: (u32, u64, u64),
 }
 
 impl Written {
     fn is_current(&mut self, may_have_children: bool) -> bool {
         let wires = runtime::tripwires();
-        self.circumstances == Some((MAPPED.glance_at(Slots::version), may_have_children))
-            && self.runs.values_mut().all(|run| run.is_current(wires))
+        let circumstances = (MAPPED.glance_at(Slots::version), may_have_children);
+        let is_same = self.circumstances == Some(circumstances) && !IS_OWED.get();
+        self.own = self.take_own().filter(|_| is_same);
+        match &self.own {
+            Some(own) => own.is_empty(),
+            None => is_same && self.runs.values_mut().all(|run| run.is_current(wires)),
+        }
+    }
+
+    /// With `--cache`, a look at one block may evict another, and so trip it. But a thread that has heard from no other owes only its own stores.
+    fn take_own(&mut self) -> Option<BTreeSet<Block>> {
+        runtime::welcome().job.cache?;
+        let (own, interrupts) = runtime::take_stored()?;
+        let news = (interrupts, runtime::signals_relayed(), restart::REVIVALS.load(Relaxed));
+        let has_heard = HAS_HEARD.replace(false) | (std::mem::replace(&mut self.news, news) != news);
+        // In a strict job any load may bring a flag.
+        (!has_heard && !runtime::ordering::is_on()).then_some(own)
     }
 
     fn renew(&mut self, may_have_children: bool) {
@@ -89,9 +111,12 @@ impl Written {
             return;
         }
         let (wires, mut parts) = (runtime::tripwires(), Vec::new());
+        let is_wanted = |block| self.own.as_ref().is_none_or(|own| own.contains(&block));
         for run in window.runs.shown(&window.range) {
             let known = earlier.remove(&run.start).filter(|it| *it.range() == run);
-            parts.extend(self.runs.entry(run.start).or_insert(known.unwrap_or(Seen::new(run))).renew(wires));
+            parts.extend(
+                self.runs.entry(run.start).or_insert(known.unwrap_or(Seen::new(run))).renew(wires, is_wanted),
+            );
         }
         let changed = Vec::from_iter(parts.iter().flat_map(|part| window.changed(part)));
         if changed.is_empty() || !window.can_write() {
@@ -128,7 +153,7 @@ pub fn before_giving() {
     }
     let may_have_children = (neighbours().may_have_children)();
     WRITTEN.with(|written| {
-        if IS_OWED.get() || !written.is_current(may_have_children) {
+        if !written.is_current(may_have_children) {
             written.renew(may_have_children);
         }
     });
