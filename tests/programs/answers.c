@@ -8,8 +8,10 @@
 #include <unistd.h>
 
 static const char *way;
+static volatile sig_atomic_t is_asked;
 
 static int is(const char *word) { return strstr(way, word) != NULL; }
+static void note(int signal) { is_asked = 1; }
 static void leave(int signal) { _exit(42); }
 
 static void await(const char *name) {
@@ -39,6 +41,12 @@ int main(int count, char **words) {
     way = words[count - 1];
     sigfillset(&all);
     if (is("child")) fputs("shell\n", stderr), rest(NULL);
+    if (is("tidies")) {
+        signal(SIGINT, note);
+        fputs("ready\n", stderr);
+        while (!is_asked && access("stop", F_OK)) usleep(10000);
+        return is_asked ? await("tidy"), 3 : 0;
+    }
     if (is("stops") && !fork()) raise(SIGSTOP), execlp("true", "true", NULL);
     if (is("blocks")) pthread_sigmask(SIG_BLOCK, &all, NULL);
     if (is("prints") || is("system")) signal(SIGTERM, leave), signal(SIGINT, SIG_DFL);

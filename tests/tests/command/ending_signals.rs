@@ -264,6 +264,57 @@ fn a_child_that_stops_itself_before_its_exec_stops_the_job() {
 }
 
 #[test]
+fn a_job_is_resumed_from_before_the_ctrl_c_that_it_has_answered() {
+    let sandbox = with_answers();
+    let options = "--on-failure restart --data saved --checkpoint-every 100ms";
+    let job = start(&sandbox, &format!("--name {} {options} -- ./answers tidies", sandbox.job_name()));
+    let count = || await_workers(&sandbox, 1)["restart"]["checkpoints"].as_u64().unwrap_or(0);
+    eventually("a checkpoint", || (job.stderr().contains("ready\n") && count() > 0).then_some(()));
+    signal(job.pid(), Signal::INT);
+    let before = count();
+    eventually("the next to be due", || {
+        (job.stderr().contains("SIGINT") || count() > before + 9).then_some(())
+    });
+    fs::write(sandbox.path("tidy"), "").unwrap();
+    assert_eq!(job.finish().status.code(), Some(3));
+    fs::write(sandbox.path("stop"), "").unwrap();
+    start(&sandbox, &format!("{options} --resume -- ./answers tidies")).finish().success();
+}
+
+#[test]
+fn sigterm_ends_a_job_that_waits_out_an_outage() {
+    let sandbox = with_answers();
+    let options = format!("--name {} --on-failure restart", sandbox.job_name());
+    let job = [sandbox.shell(&format!("exec ./lockclock run {options} -- ./answers main"))];
+    await_lines(&job, "ready\n", 1);
+    let status = await_workers(&sandbox, 1);
+    let node = |index: usize| status["nodes"][index]["pid"].as_u64().unwrap() as u32;
+    for other in [node(1), node(2)] {
+        kill(&sandbox, "STOP", &format!("$(awk '/^PPid/ {{print $2}}' /proc/{other}/status) {other}"));
+    }
+    eventually("the first machine to notice", || (!is_alive(node(0))).then_some(()));
+    assert_eq!(terminate_when_ready(job).status.code(), Some(143));
+}
+
+#[test]
+fn a_job_that_outlives_the_reader_of_its_output_does_not_end_with_0() {
+    let sandbox = with_programs();
+    sandbox.shell("mkfifo pipe").finish().success();
+    for prefix in ["", "nohup"] {
+        let reader = sandbox.shell("exec cat pipe");
+        let job = [sandbox.shell(&format!("exec {prefix} ./lockclock run -- ./asked > pipe"))];
+        await_lines(&job, "ready\n", 1);
+        signal(job[0].pid(), Signal::HUP);
+        await_lines(&job, "asked\n", 1);
+        signal(reader.pid(), Signal::KILL);
+        reader.finish();
+        fs::write(sandbox.path("stop"), "").unwrap();
+        assert_eq!(job.map(|it| it.finish().status.code()), [Some(141)]);
+        fs::remove_file(sandbox.path("stop")).unwrap();
+    }
+}
+
+#[test]
 fn a_second_ctrl_c_ends_the_job_and_leaves_nothing() {
     let sandbox = with_programs();
     for options in ["", "--on-failure restart", REMOTE] {

@@ -100,11 +100,12 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         _ => None,
     };
     let report = Arc::new(Report::prepare(options, &setting, file)?);
-    let outcome = if setting.checkpoints.is_some() {
+    let mut outcome = if setting.checkpoints.is_some() {
         restart::run(setting, &report)
     } else {
         supervise(&setting, &report, options.quiet)
     }?;
+    nodes::console::admit_loss(&mut outcome.ending);
     if !outcome.has_left {
         turn.end();
         record.into_iter().for_each(rejoining::Record::end);

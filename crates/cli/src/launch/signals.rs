@@ -3,7 +3,7 @@
 //! They are meant for the program, so each is passed on. Three of them, SIGHUP, SIGINT and SIGTERM, also ask for an end.
 //! Where no program is there to answer one, it *interrupts* this process, which kills all that it has started:
 //!
-//! - The program has not begun, or has ended.
+//! - The program has not begun, or has ended, or is not brought back soon.
 //! - This process serves one machine, and the rest of the job has had no such signal. That machine is shutting down.
 //! - It is a second Ctrl-C, or SIGQUIT.
 
@@ -27,6 +27,8 @@ const NEWS_DELAY: Duration = Duration::from_secs(1);
 const SPREAD: Duration = Duration::from_secs(10);
 /// How long a program counts as answering a signal. Another SIGINT within that time is a second Ctrl-C.
 const ANSWERING: Duration = Duration::from_secs(60);
+/// How long one waits for the job to go back. Slurm kills after 30 s.
+const ABSENCE: Duration = Duration::from_secs(20);
 
 /// How far the program has come.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +36,8 @@ pub enum Stage {
     #[default]
     NotBegun,
     Running,
+    /// The job is going back, or waits until it can.
+    Absent,
     /// With this status.
     Ended(i32),
 }
@@ -138,6 +142,16 @@ pub fn follow_head() {
     attend(Scope::Machine, drop, drop);
 }
 
+/// Says how far the program has come in an incarnation, unless a later one has been heard of.
+pub fn note_stage_in(incarnation: u32, stage: Stage) {
+    static LATEST: Mutex<u32> = Mutex::new(0);
+    let mut latest = LATEST.lock().expect("a panic aborts");
+    if incarnation >= *latest {
+        *latest = incarnation;
+        note_stage(stage);
+    }
+}
+
 /// Says how far the program has come.
 pub fn note_stage(stage: Stage) {
     let before = std::mem::replace(&mut state().stage, stage);
@@ -194,7 +208,22 @@ pub fn cause_of(status: i32) -> Option<i32> {
 
 /// Whether the program may be answering a signal that has asked for an end.
 pub fn is_asked_to_end() -> bool {
-    state().received.values().any(|(_, came)| came.elapsed() < ANSWERING)
+    state().received.iter().any(|(&signal, (_, came))| came.elapsed() < ANSWERING && !is_idle_hangup(signal))
+}
+
+/// Whether a signal is SIGHUP under `nohup`.
+pub fn is_idle_hangup(signal: i32) -> bool {
+    signal == SIGHUP && is_ignored(signal)
+}
+
+/// Interrupts this process if the program stays absent while it should be answering a signal. Nobody waits for the answer to a hangup.
+fn await_answer(signal: i32) {
+    while signal != SIGHUP && is_asked_to_end() && comes_true(ANSWERING, |state| state.stage == Stage::Absent)
+    {
+        if !comes_true(ABSENCE, |state| state.stage != Stage::Absent) {
+            interrupt(signal);
+        }
+    }
 }
 
 /// To be called when the job's input has ended. A signal for its producer too must reach the program first, as it does natively.
@@ -220,6 +249,7 @@ fn take(signal: UserSignal) {
         _ => {
             change(|state| state.undecided += 1);
             threads::spawn(make_room);
+            threads::spawn(move || await_answer(number));
             threads::spawn(move || {
                 let has_ended = matches!(state().stage, Stage::Ended(_));
                 if !reaches_job(signal) {

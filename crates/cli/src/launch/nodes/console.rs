@@ -1,10 +1,11 @@
 //! The launcher's own standard output and error, where the workers' lines end up.
 
 use super::output::Stream;
-use crate::launch::event::Event;
+use crate::launch::event::{Event, Interrupted};
 use crate::launch::signals;
 use crate::terminal::say;
 use lockclock_node::claim;
+use lockclock_protocol::job::Ending;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat};
 use signal_hook::consts::SIGPIPE;
@@ -16,6 +17,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
+
+static HAS_DROPPED: AtomicBool = AtomicBool::new(false);
 
 /// Writes to standard output, and tells whether it could. A failure is explained, unless the reader has merely left.
 pub fn write_output(bytes: &[u8]) -> bool {
@@ -35,7 +38,19 @@ pub fn write_output(bytes: &[u8]) -> bool {
 /// Whether output that cannot be written is to be dropped. The signal that has ended its reader, or its terminal, has reached the
 /// program too, which may be saving its work.
 pub fn outlives_reader() -> bool {
-    signals::is_asked_to_end() && !is_file()
+    let drops = signals::is_asked_to_end() && !is_file();
+    HAS_DROPPED.fetch_or(drops, Relaxed);
+    drops
+}
+
+/// Keeps a job that has dropped any from ending well.
+pub fn admit_loss(ending: &mut Ending) {
+    if HAS_DROPPED.load(Relaxed) && ending.status == 0 {
+        say(
+            "the program has ended with 0, but some of its output is lost, since the reader of that had gone",
+        );
+        ending.status = Interrupted(SIGPIPE).status();
+    }
 }
 
 fn is_file() -> bool {

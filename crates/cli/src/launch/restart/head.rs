@@ -329,7 +329,7 @@ impl<'a> Head<'a> {
                 }
             }
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
-            Event::Up(_, Up::Beat | Up::Stage(_)) => {}
+            Event::Up(_, Up::Beat | Up::Stage(..)) => {}
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
             Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
             Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),
@@ -438,8 +438,8 @@ fn start(
                 break;
             }
             // The loop may be waiting for the reader of the output.
-            if let Up::Stage(stage) = up {
-                signals::note_stage(stage);
+            if let Up::Stage(incarnation, stage) = up {
+                signals::note_stage_in(incarnation, stage);
             }
             events.send(Event::Up(machine, up))?;
         }

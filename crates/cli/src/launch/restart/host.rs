@@ -525,6 +525,7 @@ impl Host for Machine {
         if self.term.with(|state| state.run.workers.is_ending)? {
             return Err(Failure::Obstacle(restart::HAS_ENDED.into()));
         }
+        self.term.with(|state| state.check_answering())??;
         self.term.with(|state| {
             state.run.workers.is_pausing = true;
             for worker in state.run.workers.all.values_mut() {

@@ -240,6 +240,14 @@ impl Drop for Borrowed {
     }
 }
 
+/// Tells the command how far the program has come in this term.
+pub fn note_stage(term: &Term, stage: Stage) {
+    match term.warden.streams {
+        Streams::Heads => tell(&Up::Stage(term.incarnation.number, stage)),
+        Streams::Own => signals::note_stage_in(term.incarnation.number, stage),
+    }
+}
+
 /// Hears the nodes before the supervisor does.
 struct Tap {
     term: Term,
@@ -261,13 +269,6 @@ impl Tap {
                 .then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
-    }
-
-    fn note_stage(&self, stage: Stage) {
-        match self.term.warden.streams {
-            Streams::Heads => tell(&Up::Stage(stage)),
-            Streams::Own => signals::note_stage(stage),
-        }
     }
 
     /// An incarnation numbers its slots afresh, and a trace keeps the numbers that they have in the whole job.
@@ -321,8 +322,10 @@ impl Sink for Tap {
             News::Notice(Notice::Sample(sample)) => {
                 return report(Progress::Sample(self.group(slot), sample));
             }
-            News::Notice(Notice::Joined) => self.note_stage(Stage::Running),
-            News::Notice(Notice::Ended(Ending { status, .. })) => self.note_stage(Stage::Ended(status)),
+            News::Notice(Notice::Joined) => note_stage(&self.term, Stage::Running),
+            News::Notice(Notice::Ended(Ending { status, .. })) => {
+                note_stage(&self.term, Stage::Ended(status))
+            }
             _ => {}
         }
         let failure = self.term.with(|state| {

@@ -67,6 +67,7 @@ pub struct State {
     pub is_machine_signalled: bool,
     /// Whether its output can reach nobody any more, though Slurm still takes it.
     pub has_lost_srun: bool,
+    has_data: bool,
 }
 
 impl State {
@@ -91,6 +92,14 @@ impl State {
         };
         if is_cause(self.signalled, true) || is_cause(self.asked_to_stop, false) {
             return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
+        }
+        self.check_answering()
+    }
+
+    /// Fails if a checkpoint on disk from before a Ctrl-C or a hangup is worth more than one from now.
+    pub fn check_answering(&self) -> Result<(), Failure> {
+        if self.has_data && self.can_go_back() && super::user_signals::may_be_answering() {
+            return Err(Failure::Obstacle("the program may be ending in answer to SIGINT or SIGHUP".into()));
         }
         Ok(())
     }
@@ -125,6 +134,7 @@ impl Warden {
             asked_to_stop: None,
             is_machine_signalled: false,
             has_lost_srun: false,
+            has_data: folder.is_some(),
         });
         let changed = Condvar::new();
         Self {

@@ -58,7 +58,7 @@ pub enum Up {
     Rewrite(u32, Rewrite),
     Progress(Progress),
     /// The program has come so far on this machine.
-    Stage(Stage),
+    Stage(u32, Stage),
     /// The program has read so many bytes of its input.
     InputUsed(u64),
     /// The program has ended, and has left children on this machine. [`Up::Left`] is to be waited for.

@@ -81,6 +81,9 @@ pub fn run(
         if term.incarnation.place_of(warden.me).is_some() {
             shown_at_first.get_or_insert_with(shown);
             picture = host::serve(term.clone()).or(picture);
+            if warden.with(|state| state.logic.agreement.ending().is_none()) {
+                nodes::note_stage(&term, crate::launch::signals::Stage::Absent);
+            }
             let room = budget::room();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
         } else {
