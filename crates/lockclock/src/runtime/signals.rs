@@ -439,8 +439,7 @@ pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sig
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
     Header::of(info).is(Mark::Replayed) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
-        || !user_signals::admit(info)
-        || user_signals::is_ignored(info.si_signo)
+        || !user_signals::admit(info) | user_signals::ignore(info.si_signo)
 }
 
 fn as_handler<R>(work: impl FnOnce() -> R) -> R {

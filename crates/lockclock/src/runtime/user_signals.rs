@@ -30,15 +30,22 @@ static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
 static IS_PUT_BACK: [AtomicBool; PASSED.len()] = [const { AtomicBool::new(false) }; _];
 
 /// While there is one, SIGINT is counted as a sending and then dropped, unless the program has blocked it.
-pub struct IgnoringInterrupts(());
+pub struct IgnoringInterrupts(usize);
 
 static IGNORERS: AtomicUsize = AtomicUsize::new(0);
+static IGNORED: AtomicUsize = AtomicUsize::new(0);
 
 impl IgnoringInterrupts {
     /// Lasts until it is dropped.
     pub fn begin() -> Self {
+        let this = Self(IGNORED.load(Relaxed));
         IGNORERS.fetch_add(1, Relaxed);
-        Self(())
+        this
+    }
+
+    /// Whether any has come to this process meanwhile.
+    pub fn has_had_one(&self) -> bool {
+        IGNORED.load(Relaxed) != self.0
     }
 }
 
@@ -48,8 +55,11 @@ impl Drop for IgnoringInterrupts {
     }
 }
 
-pub(super) fn is_ignored(signal: c_int) -> bool {
-    signal == libc::SIGINT && IGNORERS.load(Relaxed) > 0
+/// Tells whether a signal that has come is ignored in that way.
+pub(super) fn ignore(signal: c_int) -> bool {
+    let is_ignored = signal == libc::SIGINT && IGNORERS.load(Relaxed) > 0;
+    IGNORED.fetch_add(is_ignored.into(), Relaxed);
+    is_ignored
 }
 
 /// One sender's signals that have come by one route alone.

@@ -15,7 +15,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{commons, single_thread};
 use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
-use lockclock::runtime::{self, user_signals::IgnoringInterrupts};
+use lockclock::runtime::{self, Deadline, user_signals::IgnoringInterrupts};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_sys::user_signal;
@@ -24,6 +24,7 @@ use rustix::io::Errno;
 use std::cell::RefCell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 /// The signals that are worth an RPC when this thread next unblocks them. If every handler's return took one, a fast
 /// timer would leave no time for the program.
@@ -106,22 +107,20 @@ pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
         /// A deputy's ends with its caller, too.
         static IGNORING: RefCell<Vec<IgnoringInterrupts>> = const { RefCell::new(Vec::new()) };
     }
-    if !in_program() {
-        return system();
-    } else if me() == MAIN {
-        let _ignoring = IgnoringInterrupts::begin();
-        return system();
-    }
-    let in_main = |work: fn(())| runtime::on_private_stack(move || remote::try_ask(MAIN, work, ()));
-    in_main(|()| IGNORING.with_borrow_mut(|it| it.push(IgnoringInterrupts::begin())));
-    let result = system();
-    in_main(|()| {
-        // `main` may not have run since one came.
-        if is_unblocked(libc::SIGINT) {
-            take_here(Signals(0).with(libc::SIGINT));
+    /// How long `main` is given to take one that has reached the caller's process too.
+    const PATIENCE: Duration = Duration::from_secs(3);
+    let own = in_program().then(IgnoringInterrupts::begin);
+    let Some(own) = own.as_ref().filter(|_| me() != MAIN) else { return system() };
+    let begin = |()| IGNORING.with_borrow_mut(|it| it.push(IgnoringInterrupts::begin()));
+    let end = |has_had_one: bool| {
+        let (mains, deadline) = (IGNORING.with_borrow_mut(Vec::pop), Deadline::after(PATIENCE));
+        while has_had_one && mains.iter().any(|it| !it.has_had_one()) && !deadline.has_passed() {
+            Deadline::after(Duration::from_millis(1)).sleep();
         }
-        IGNORING.with_borrow_mut(Vec::pop);
-    });
+    };
+    runtime::on_private_stack(move || remote::try_ask(MAIN, begin, ()));
+    let (result, has_had_one) = (system(), own.has_had_one());
+    runtime::on_private_stack(move || remote::try_ask(MAIN, end, has_had_one));
     result
 }
 
