@@ -65,6 +65,7 @@ struct State {
     received: BTreeMap<i32, (UserSignal, Instant)>,
     /// When each was last known to be for the whole job.
     for_job: BTreeMap<i32, Instant>,
+    first_for_job: BTreeMap<i32, Instant>,
     /// How many may yet interrupt this process, or have.
     undecided: usize,
 }
@@ -193,7 +194,19 @@ pub fn note_begun() {
 
 /// Says that the whole job has been sent this signal.
 pub fn note_for_job(signal: i32) {
-    change(|state| _ = state.for_job.insert(signal, Instant::now()));
+    change(|state| {
+        state.for_job.insert(signal, Instant::now());
+        state.first_for_job.entry(signal).or_insert_with(Instant::now);
+    });
+}
+
+/// Whether the program has yet to outlive the first Ctrl-C or hangup. Resumed from its answer to that, it would only end again.
+pub fn may_be_ending() -> bool {
+    /// SIGHUP more often means something else.
+    const SECONDS: [(i32, u64); 2] = [(SIGINT, 3600), (SIGHUP, 600)];
+    SECONDS.into_iter().filter(|&(signal, _)| !is_idle_hangup(signal)).any(|(signal, seconds)| {
+        state().first_for_job.get(&signal).is_some_and(|came| came.elapsed().as_secs() < seconds)
+    })
 }
 
 /// Waits while this machine may be shutting down, and for ever if it is. What its workers make of that must not be committed.
@@ -212,7 +225,7 @@ pub fn is_asked_to_end() -> bool {
 }
 
 /// Whether a signal is SIGHUP under `nohup`.
-pub fn is_idle_hangup(signal: i32) -> bool {
+fn is_idle_hangup(signal: i32) -> bool {
     signal == SIGHUP && is_ignored(signal)
 }
 

@@ -98,7 +98,7 @@ impl State {
 
     /// Fails if a checkpoint on disk from before a Ctrl-C or a hangup is worth more than one from now.
     pub fn check_answering(&self) -> Result<(), Failure> {
-        if self.has_data && self.can_go_back() && super::user_signals::may_be_answering() {
+        if self.has_data && self.can_go_back() && crate::launch::signals::may_be_ending() {
             return Err(Failure::Obstacle("the program may be ending in answer to SIGINT or SIGHUP".into()));
         }
         Ok(())

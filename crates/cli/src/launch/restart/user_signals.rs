@@ -14,7 +14,7 @@ use lockclock_protocol::restart::{CheckpointId, Driver, Over};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::user_signal::{DELAY, Mark, UserSignal};
 use lockclock_sys::warden::since_boot;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -24,12 +24,6 @@ const MAX_KEPT: usize = 64;
 
 /// Signals are sent to the process, perhaps before it has a warden.
 static KEPT: Mutex<VecDeque<Kept>> = Mutex::new(VecDeque::new());
-
-/// When each that asks for an end first came.
-static FIRST_CAME: Mutex<BTreeMap<i32, Duration>> = Mutex::new(BTreeMap::new());
-/// A program that runs for so long after one has outlived it. SIGHUP more often means something else.
-const ANSWERING: [(i32, Duration); 2] =
-    [(libc::SIGINT, Duration::from_secs(3600)), (libc::SIGHUP, Duration::from_secs(600))];
 
 /// To the thread that shares them with the other machines, if the warden has no head.
 static SHARER: OnceLock<Sender<Word>> = OnceLock::new();
@@ -111,9 +105,6 @@ pub fn forget_oldest(number: i32) {
 /// Takes a signal that is the program's.
 pub fn add(signal: UserSignal) {
     signals::note_for_job(signal.number);
-    if !signals::is_idle_hangup(signal.number) {
-        FIRST_CAME.lock().expect("a panic aborts").entry(signal.number).or_insert_with(since_boot);
-    }
     let mut kept = kept();
     if kept.len() == MAX_KEPT {
         kept.pop_front();
@@ -125,12 +116,6 @@ pub fn add(signal: UserSignal) {
         follows: None,
         reached: BTreeSet::new(),
     });
-}
-
-/// Whether the program may be on its way to an end that a signal has asked for. Resumed from there, it would only end again.
-pub fn may_be_answering() -> bool {
-    let first = FIRST_CAME.lock().expect("a panic aborts");
-    ANSWERING.iter().any(|(signal, time)| first.get(signal).is_some_and(|&came| since_boot() < came + *time))
 }
 
 /// Passes signals on until the incarnation is over.
