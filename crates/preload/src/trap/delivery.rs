@@ -15,14 +15,16 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{commons, single_thread};
 use crate::{remote, restart, synchronisation};
 use libc::{c_int, pid_t};
-use lockclock::runtime;
+use lockclock::runtime::{self, Deadline, user_signals::IgnoringInterrupts};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_sys::user_signal;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
+use std::cell::RefCell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 /// The signals that are worth an RPC when this thread next unblocks them. If every handler's return took one, a fast
 /// timer would leave no time for the program.
@@ -80,14 +82,51 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
     deliver(thread, sent);
 }
 
-/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
-pub fn tell_main_of_handler(signal: c_int) {
+/// Whether this is another thread than `main`, whose process has the action that counts for this signal.
+fn defers_to_main(signal: c_int) -> bool {
     // The kernel sends these to the thread that has caused them, and libraries change their handlers around every call.
     const OWN: [c_int; 11] = {
         use libc::*;
         [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGPIPE, SIGXFSZ, SIGCHLD, SIGPROF]
     };
-    if !in_program() || is_child() || me() == MAIN || OWN.contains(&signal) {
+    in_program() && !is_child() && me() != MAIN && SIGNALS.contains(&signal) && !OWN.contains(&signal)
+}
+
+/// To be called before this thread is given a signal's action, which it may put back later. Actions need no synchronisation.
+///
+/// A handler that installs itself again could not afford the RPC.
+pub fn adopt_mains_action(signal: c_int) {
+    if defers_to_main(signal) && !runtime::in_handler() {
+        remote::try_ask(MAIN, Disposition::of, signal).into_iter().for_each(Disposition::adopt);
+    }
+}
+
+/// Runs libc's `system`, during which the whole program ignores SIGINT.
+pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
+    thread_local! {
+        /// A deputy's ends with its caller, too.
+        static IGNORING: RefCell<Vec<IgnoringInterrupts>> = const { RefCell::new(Vec::new()) };
+    }
+    /// How long `main` is given to take one that has reached the caller's process too.
+    const PATIENCE: Duration = Duration::from_secs(3);
+    let own = in_program().then(IgnoringInterrupts::begin);
+    let Some(own) = own.as_ref().filter(|_| me() != MAIN) else { return system() };
+    let begin = |()| IGNORING.with_borrow_mut(|it| it.push(IgnoringInterrupts::begin()));
+    let end = |has_had_one: bool| {
+        let (mains, deadline) = (IGNORING.with_borrow_mut(Vec::pop), Deadline::after(PATIENCE));
+        while has_had_one && mains.iter().any(|it| !it.has_had_one()) && !deadline.has_passed() {
+            Deadline::after(Duration::from_millis(1)).sleep();
+        }
+    };
+    runtime::on_private_stack(move || remote::try_ask(MAIN, begin, ()));
+    let (result, has_had_one) = (system(), own.has_had_one());
+    runtime::on_private_stack(move || remote::try_ask(MAIN, end, has_had_one));
+    result
+}
+
+/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
+pub fn tell_main_of_handler(signal: c_int) {
+    if !defers_to_main(signal) {
         return;
     }
     if runtime::action_of(signal).sa_sigaction > libc::SIG_IGN && commons::may_publish() {
