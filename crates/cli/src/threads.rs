@@ -1,29 +1,18 @@
 //! Starts the command's threads. Any program of the user's may take all that `ulimit -u` allows for a while, and
 //! [`std::thread::spawn`] would then abort, and end the job.
 
-use crate::stopwatch::Stopwatch;
 use crate::terminal::say;
 use lockclock_protocol::job::Ending;
-use std::sync::{Arc, Mutex};
+use lockclock_sys::tasks;
 use std::thread::{self, Builder, JoinHandle};
 use std::time::Duration;
 use std::{io, process};
 
-const RETRY_GAP: Duration = Duration::from_millis(10);
-/// How long it waits for a thread before it says so, and how long after that before it gives up.
-const REMARK: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(60);
-const REMEDY: &str = "raise `ulimit -u`, or run fewer programs";
-
 /// For a thread that the command cannot do without. It waits until one can be had, and exits if that takes too long.
 pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
-    let start = starter(work);
-    let started = retry(REMARK, &start).or_else(|error| {
-        say(format_args!("waiting up to {} s to start a thread: {error}; {REMEDY}", PATIENCE.as_secs()));
-        retry(PATIENCE, &start)
-    });
-    started.unwrap_or_else(|error| {
-        say(format_args!("cannot start a thread: {error}; {REMEDY}"));
+    let start = tasks::starter(work);
+    tasks::insist(|| start(Builder::new())).unwrap_or_else(|error| {
+        say(format_args!("cannot start a thread: {error}; raise `ulimit -u`, or run fewer programs"));
         process::exit(Ending::FAILED)
     })
 }
@@ -33,7 +22,8 @@ pub fn spawn_within<T: Send + 'static>(
     patience: Duration,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
-    retry(patience, &starter(work))
+    let start = tasks::starter(work);
+    tasks::retry(patience, || start(Builder::new()))
 }
 
 /// Does the work for each thing on a thread of its own, or on this one if no other can be had.
@@ -47,28 +37,4 @@ pub fn side_by_side<T: Send + Copy, R: Send>(
         let started = Vec::from_iter(things.into_iter().map(start));
         started.into_iter().map(|it| it.map_or_else(work, |it| it.join().expect("a panic aborts"))).collect()
     })
-}
-
-/// A try that fails drops what it was given, so the work is kept where the next finds it.
-fn starter<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> impl Fn() -> io::Result<JoinHandle<T>> {
-    let kept = Arc::new(Mutex::new(Some(work)));
-    move || {
-        let kept = kept.clone();
-        Builder::new().spawn(move || {
-            let work = kept.lock().expect("a panic aborts").take();
-            work.expect("only one try succeeds")()
-        })
-    }
-}
-
-fn retry<T>(patience: Duration, attempt: &impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let mut waited = Stopwatch::start();
-    loop {
-        match attempt() {
-            Err(_) if waited.elapsed() < patience => thread::sleep(RETRY_GAP),
-            outcome => return outcome,
-        }
-    }
 }

@@ -33,7 +33,7 @@ impl Keepalive {
     pub fn start(interval: Duration) -> io::Result<Self> {
         let excuse = Arc::new(Mutex::new(Excuse { left: now(), letters: Vec::new() }));
         let shared = Arc::downgrade(&excuse);
-        std::thread::Builder::new().name("keepalive".into()).spawn(move || {
+        lockclock_sys::tasks::spawn("keepalive", move || {
             while let Some(excuse) = shared.upgrade() {
                 excuse.lock().expect("a panic aborts").send_if_due(interval);
                 std::thread::sleep(interval);

@@ -9,7 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::{io, process};
 
 /// With this many notices unwritten, the launcher counts as behind.
@@ -31,7 +31,7 @@ impl Launcher {
         let reading = connection.try_clone()?;
         let gone = Arc::new(AtomicBool::new(false));
         let going = gone.clone();
-        thread::Builder::new().name("orders".into()).spawn(move || {
+        lockclock_sys::tasks::spawn("orders", move || {
             for order in control::messages(reading) {
                 let _ = inbox.send(order);
                 let _ = waker.wake();
@@ -42,7 +42,7 @@ impl Launcher {
         })?;
         let backlog = Arc::new(AtomicUsize::new(0));
         let unwritten = backlog.clone();
-        let writer = thread::Builder::new().name("notices".into()).spawn(move || {
+        let writer = lockclock_sys::tasks::spawn("notices", move || {
             let _ = outbox.iter().try_for_each(|notice| {
                 control::send(&connection, &notice).inspect(|()| _ = unwritten.fetch_sub(1, SeqCst))
             });

@@ -19,6 +19,7 @@ use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::Process;
 use lockclock_sys::spin::{Manner, Spinner};
+use lockclock_sys::tasks;
 use lockclock_sys::user_signal::{Mark, UserSignal};
 use lockclock_sys::warden::since_boot;
 use mio::unix::SourceFd;
@@ -29,11 +30,12 @@ use rustix::process::{
     Signal, WaitId, WaitIdOptions, WaitOptions, getpriority_process, kill_process, setpriority_process,
     test_kill_process, waitid, waitpid,
 };
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
-use std::{io, thread};
 
 /// How often every line is looked at, called or not. Renewing its lease wakes even an idle node for this.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
@@ -106,6 +108,8 @@ pub struct Workers {
     /// To and from the thread that starts processes, so that a slow `exec` never holds up the node.
     to_start: Sender<(WorkerId, Plug, Option<u64>)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
+    /// Has that thread wait no longer for a free process.
+    stops_starter: Arc<AtomicBool>,
     room: CoreShare,
     has_ranks: bool,
     /// That of the node's process id.
@@ -147,13 +151,24 @@ impl Workers {
         registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
         let (to_start, requests) = mpsc::channel::<(WorkerId, Plug, Option<u64>)>();
         let (results, started) = mpsc::channel();
-        thread::Builder::new().name("starter".into()).spawn(move || {
+        let stops_starter = Arc::<AtomicBool>::default();
+        let is_stopping = stops_starter.clone();
+        tasks::spawn("starter", move || {
             if has_wake_thread {
                 // A worker that took the core of the node or its wake thread would hold up all the others.
                 lockclock_sys::process::never_preempt();
             }
+            let mut has_waited_in_vain = false;
             for (worker, plug, guard) in requests {
-                let _ = results.send((worker, program.start(worker, &plug, guard)));
+                let start = || program.start(worker, &plug, guard);
+                let start_unless_stopping = || match start() {
+                    Err(error) if !is_stopping.load(Relaxed) => Err(error),
+                    last => Ok(last),
+                };
+                let started =
+                    if has_waited_in_vain { start() } else { tasks::insist(start_unless_stopping).flatten() };
+                has_waited_in_vain = started.as_ref().is_err_and(tasks::is_shortage);
+                let _ = results.send((worker, started));
                 let _ = waker.wake();
             }
         })?;
@@ -168,6 +183,7 @@ impl Workers {
             namespace: lockclock_sys::process::namespace_of_ids(),
             to_start,
             started,
+            stops_starter,
             room,
             awaited: Vec::new(),
             waiting: FxHashSet::default(),
@@ -508,6 +524,7 @@ impl Workers {
     /// Ends every worker, also those that are still being started.
     pub fn stop(&mut self, how: Stop) {
         self.stopping = Some(how);
+        self.stops_starter.store(true, Relaxed);
         // A holder may have died, and those that stand still for it have yet to flush.
         for id in Vec::from_iter(self.workers.iter().filter(|(_, it)| it.is_held).map(|(&id, _)| id)) {
             self.interrupt(id, false);
@@ -591,7 +608,7 @@ mod tests {
         loop {
             match probe() {
                 Some(found) => return found,
-                None => thread::sleep(Duration::from_millis(1)),
+                None => std::thread::sleep(Duration::from_millis(1)),
             }
         }
     }

@@ -21,5 +21,6 @@ pub mod source;
 pub mod spin;
 pub mod spool;
 pub mod stack;
+pub mod tasks;
 pub mod user_signal;
 pub mod warden;

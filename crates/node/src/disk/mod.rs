@@ -9,10 +9,10 @@ use lockclock_protocol::Time;
 use lockclock_protocol::disk::{DiskTask, Done, Log, USUAL_SLACK};
 use lockclock_protocol::node::Node;
 use mio::Waker;
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
-use std::{io, thread};
 
 /// How long a write may take. Then the disk has failed, though it does not say so.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -30,7 +30,7 @@ pub struct Disk {
 impl Disk {
     pub fn start(folder: DataFolder, waker: Arc<Waker>) -> io::Result<Self> {
         let ((disk_tasks, todo), (finished, done)) = (mpsc::channel(), mpsc::channel());
-        thread::Builder::new().name("disk".into()).spawn(move || {
+        lockclock_sys::tasks::spawn("disk", move || {
             lockclock_sys::process::survive_file_limit();
             let mut log = Log::new(folder, USUAL_SLACK);
             for disk_task in todo {

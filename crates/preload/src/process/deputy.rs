@@ -12,12 +12,14 @@ use crate::trap::{dispatch, strays};
 use lockclock::next;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
+use lockclock_sys::tasks;
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
+use std::thread::Builder;
 
 const STACK_BYTES: usize = 1 << 20;
 
@@ -49,8 +51,10 @@ fn spawn(work: impl FnOnce() + Send + 'static) {
         runtime::forbid_faults();
         runtime::privately(work);
     };
-    if let Err(error) = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(run) {
-        rights::blame_limit_on_memory();
+    let start = tasks::starter(run);
+    let attempt =
+        || start(Builder::new().stack_size(STACK_BYTES)).inspect_err(|_| rights::blame_limit_on_memory());
+    if let Err(error) = tasks::insist(attempt) {
         runtime::fatal(format_args!("cannot start a thread: {error}"));
     }
 }

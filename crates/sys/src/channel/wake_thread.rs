@@ -29,7 +29,7 @@ impl WakeThread {
         let (errands, queue) = mpsc::channel();
         let on_duty = Arc::new(AtomicBool::new(false));
         let flag = on_duty.clone();
-        std::thread::Builder::new().name("wake thread".into()).spawn(move || serve(&queue, &flag))?;
+        crate::tasks::spawn("wake thread", move || serve(&queue, &flag))?;
         Ok(Self { errands, on_duty, rush: 0, last: Instant::now() })
     }
 

@@ -152,12 +152,13 @@ impl Local {
                 .stdin(input.take().unwrap_or(Stdio::null()))
                 .stdout(out.try_clone()?)
                 .stderr(err.try_clone()?);
-            let child = command.spawn().context("cannot start a node; check `ulimit -u` and `ulimit -n`")?;
+            let child = lockclock_sys::tasks::insist(|| command.spawn())
+                .context("cannot start a node; check `ulimit -u` and `ulimit -n`")?;
             debug!(slot = slot.0, pid = child.id(), "started a node");
             local.pids.push(Pid::from_child(&child));
             local.connections.push(ours.try_clone()?);
             let (tags, audience) = (tags.clone(), audience.clone());
-            thread::Builder::new().spawn(move || listen(slot, child, &ours, &tags, &*audience))?;
+            lockclock_sys::tasks::spawn("notices", move || listen(slot, child, &ours, &tags, &*audience))?;
         }
         Ok(local)
     }

@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 /// The most that is read at once.
@@ -83,10 +83,7 @@ impl Gatherer {
     pub(super) fn start(work: impl FnOnce(&AtomicBool) -> OwnedFd + Send + 'static) -> io::Result<Self> {
         let is_relieved = Arc::<AtomicBool>::default();
         let leaves = is_relieved.clone();
-        Ok(Self {
-            thread: thread::Builder::new().name("output".into()).spawn(move || work(&leaves))?,
-            is_relieved,
-        })
+        Ok(Self { thread: lockclock_sys::tasks::spawn("output", move || work(&leaves))?, is_relieved })
     }
 
     /// Has it show all that has been written so far, and gives its end for someone else to read on.

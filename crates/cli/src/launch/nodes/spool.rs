@@ -85,7 +85,7 @@ impl Spool {
         };
         let spool = Arc::new(Self { file, mirror: mirror.into(), audience });
         let watched = spool.clone();
-        thread::Builder::new().name("spool".into()).spawn(move || {
+        lockclock_sys::tasks::spawn("spool", move || {
             while watched.attempt(|mirror| watched.show_rest(mirror)) != Stage::Closed {
                 thread::sleep(LOOK_GAP);
             }

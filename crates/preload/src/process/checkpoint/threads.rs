@@ -286,13 +286,16 @@ pub extern "C" fn revive() -> ! {
         let id = SystemCall::new(SYS_set_tid_address, [id_word(first)]).make_raw();
         *(id_word(first) as *mut i32) = id.expect("it never fails") as i32;
         for thread in listed().iter().filter(|thread| !is_first(thread)) {
-            let (id_word, mut result) = (id_word(thread), SYS_clone);
-            asm!(
-                "syscall", "test rax, rax", "jnz 2f", "mov rdi, rsp", "jmp {resume}", "2:",
-                resume = sym resume, inout("rax") result, in("rdi") FLAGS as usize, in("rsi") thread.stack.load(SeqCst),
-                in("rdx") id_word, in("r10") id_word, in("r8") thread.record.load(SeqCst), out("rcx") _, out("r11") _,
-            );
-            assert!(result > 0, "cannot start a thread; raise `ulimit -u`");
+            let start = || {
+                let (id_word, mut result) = (id_word(thread), SYS_clone);
+                asm!(
+                    "syscall", "test rax, rax", "jnz 2f", "mov rdi, rsp", "jmp {resume}", "2:",
+                    resume = sym resume, inout("rax") result, in("rdi") FLAGS as usize, in("rsi") thread.stack.load(SeqCst),
+                    in("rdx") id_word, in("r10") id_word, in("r8") thread.record.load(SeqCst), out("rcx") _, out("r11") _,
+                );
+                if result > 0 { Ok(()) } else { Err(std::io::Error::from_raw_os_error(-result as i32)) }
+            };
+            lockclock_sys::tasks::insist(start).expect("cannot start a thread; raise `ulimit -u`");
         }
         resume(first.stack.load(SeqCst))
     }
