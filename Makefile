@@ -64,7 +64,8 @@ uninstall:
 test: needs quick
 	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
 	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto $(CARGO) test --profile quick --workspace --no-fail-fast \
-		--test threads --test openmp --test libraries --test packaged --test python --test imaging --test restart --test ranks
+		--test threads --test openmp --test libraries --test packaged --test python --test imaging --test restart \
+		--test ranks --test faults --test disk
 	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_BUILD=plain $(CARGO) test --profile quick --workspace --no-fail-fast \
 		--test openmp --test libraries
 	TESTED_PROFILE=$(TESTED_PROFILE) tests/independent/run.py
