@@ -339,6 +339,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Trusted libraries](1321-trusted-libraries.md)
 - [Detours in other files' locks](1810-detours-in-other-files-locks.md)
 - [`volatile` that compilers hide](1811-volatile-that-compilers-hide.md)
+- [A Rust rank's atomics](1812-a-rust-ranks-atomics.md)
 - [Outages and lossy links under `restart`](1330-outages-and-lossy-links.md)
 - [A mapped file is the kernel's, or the job's](1340-a-mapped-file-is-the-kernels-or-the-jobs.md)
 - [Watching a mapped file](1341-watching-a-mapped-file.md)

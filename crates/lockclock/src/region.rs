@@ -53,6 +53,8 @@ fn address(question: Question) -> Result<NonNull<u8>, Error> {
 /// The [`region`] called `name`, as one `T` whose bytes are zero at first.
 ///
 /// Put what changes in a [`Mutex`](crate::Mutex), or in a [`Cell`](std::cell::Cell) if barriers order it.
+/// Atomics do not work between ranks. An update of one outside a section stops the rank, and if `T` names an atomic type,
+/// all of the program's own take microseconds from then on, so that none is missed.
 ///
 /// # Errors
 /// As for [`region`].
@@ -71,6 +73,9 @@ pub fn shared_slice<T: FromBytes + 'static>(name: &str, len: usize) -> Result<&'
     let start = region(name, size_of::<T>().checked_mul(len).ok_or(Error::NoSpace)?)?;
     let first = *TYPES.lock().expect("never poisoned").entry(start.addr().get()).or_insert(TypeId::of::<T>());
     assert!(first == TypeId::of::<T>(), "the region {name:?} was asked for as two different types");
+    if std::any::type_name::<T>().contains("::atomic::Atomic") {
+        runtime::watch_atomics();
+    }
     // SAFETY: the region is aligned, long enough and never unmapped; any bytes are a valid `T`; and this
     // process refers to it as no other type.
     Ok(unsafe { std::slice::from_raw_parts(start.as_ptr().cast(), len) })

@@ -4,7 +4,7 @@ use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::io;
 
-/// A stack with a guard page below it. It is never freed, and costs memory only as deep as it is used.
+/// A stack with a guard page below it. It costs memory only as deep as it is used.
 #[derive(Clone, Copy, Debug)]
 pub struct Stack {
     bottom: usize,
@@ -25,6 +25,15 @@ impl Stack {
             mprotect(bottom, Self::BYTES, MprotectFlags::READ | MprotectFlags::WRITE)?;
             Ok(Self { bottom: bottom as usize })
         }
+    }
+
+    /// Unmaps it.
+    ///
+    /// # Safety
+    /// Nothing may use it any more.
+    pub unsafe fn free(self) {
+        // SAFETY: the caller's promise.
+        _ = unsafe { rustix::mm::munmap((self.bottom - PAGE_SIZE) as _, PAGE_SIZE + Self::BYTES) };
     }
 
     /// Its lowest address.

@@ -6,8 +6,7 @@ use super::inside::privately;
 use super::marks::Origin;
 use super::space::is_shared;
 use super::state::{may_fault, runtime, with_driver};
-use super::{calls, exempt, operands, ordering, own_time, signals, site, step, turns};
-use iced_x86::Mnemonic;
+use super::{calls, exempt, locked, operands, ordering, own_time, signals, site, step, turns};
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Access, Answer, Call};
@@ -50,6 +49,10 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     if signal == libc::SIGTRAP {
         // SAFETY: the kernel passes it.
         return step::end(unsafe { &mut *context.cast() });
+    }
+    // SAFETY: as above.
+    if unsafe { (*info).si_code == libc::SI_KERNEL && pass_atomic(&mut *context.cast()) } {
+        return;
     }
     // SAFETY: as above.
     if unsafe { (*info).si_code > 0 && signals::leave_programs_stack(&mut *context.cast()) } {
@@ -132,24 +135,38 @@ pub extern "C" fn stop_at_foreign_lock() -> ! {
     ))
 }
 
-/// A Rust rank's atomic instructions are not trapped, so one would change only its own node's page. Under a mutex that is right.
+/// Whether atomic instructions are not served, as in a Rust rank, so that one would change only its own node's page.
+pub(super) fn refuses_atomics() -> bool {
+    ON_TRAP.get().is_none() && matches!(runtime().welcome.job.mode, Mode::Ranks(2..))
+}
+
 fn refuse_untrapped_atomic(site: usize) {
-    const LOCK: u8 = 0xF0;
-    const NARROW: u8 = 0x66;
+    // Decoding builds large tables at first. These are `lock` and `xchg`, after any prefixes for the operand's size.
     // SAFETY: no byte is read beyond the instruction that has faulted.
-    let byte = |index| unsafe { *(site as *const u8).add(index) };
-    let is_locked = || byte(0) == LOCK || byte(0) == NARROW && byte(1) == LOCK;
-    // The runtime opens a page for the kernel by an `or` of zero.
-    let changes_nothing = || {
-        let instruction = operands::decode(site);
-        instruction.mnemonic() == Mnemonic::Or && instruction.try_immediate(1).is_ok_and(|value| value == 0)
-    };
-    if ON_TRAP.get().is_none()
-        && runtime().welcome.job.mode != Mode::Ranks(1)
-        && is_locked()
-        && !privately(changes_nothing)
-        && with_driver(|driver| driver.worker().held().next().is_none())
-    {
+    let mut bytes = (site..).map(|place| unsafe { *(place as *const u8) });
+    let mut may_be_one =
+        || matches!(bytes.find(|it| !matches!(it, 0x66 | 0x40..=0x4F)), Some(0xF0 | 0x86 | 0x87));
+    if refuses_atomics() && may_be_one() && privately(|| locked::is_update(&operands::decode(site))) {
+        refuse_atomic();
+    }
+}
+
+/// Has one that was made to [trap](locked) run, unless it is refused. False for any other trap.
+fn pass_atomic(context: &mut ucontext_t) -> bool {
+    let Some(trap) = locked::at(context) else { return false };
+    if is_shared(trap.operand) && may_fault() {
+        if signals::leave_programs_stack(context) {
+            return true;
+        }
+        refuse_atomic();
+    }
+    context.uc_mcontext.gregs[libc::REG_RIP as usize] = trap.copy as i64;
+    true
+}
+
+/// Under a mutex one is right.
+fn refuse_atomic() {
+    if with_driver(|driver| driver.worker().held().next().is_none()) {
         fatal(format_args!(
             "a Rust rank used an atomic instruction on a region, where that keeps no other rank out; use a lockclock::Mutex"
         ));

@@ -25,6 +25,7 @@ enum Request {
     Call(Call, Option<Deadline>),
     /// The program has taken this lock.
     Held(LockId),
+    WatchAtomics,
 }
 
 /// The library's `lockclock_serve`, which calls [`serve`].
@@ -75,6 +76,10 @@ impl Host {
         self.ask(&Request::Held(lock))
     }
 
+    pub fn watch_atomics(&self) {
+        self.ask(&Request::WatchAtomics)
+    }
+
     fn ask<T: serde::de::DeserializeOwned>(&self, request: &Request) -> T {
         ask(self.serve, request).and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_else(|| {
             super::fatal(format_args!(
@@ -88,6 +93,10 @@ impl Host {
 pub fn serve(request: &[u8], answer: &mut Message) -> bool {
     match postcard::from_bytes::<Request>(request) {
         Ok(Request::Held(lock)) if joined() => postcard::to_slice(&super::note_held(lock), answer).is_ok(),
+        Ok(Request::WatchAtomics) if joined() => {
+            super::watch_atomics();
+            true
+        }
         Ok(Request::Welcome) if joined() => postcard::to_slice(super::welcome(), answer).is_ok(),
         Ok(Request::Call(call, deadline)) if joined() => {
             // The program's copy of the runtime knows only the kernel's clock.

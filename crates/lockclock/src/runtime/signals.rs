@@ -74,12 +74,16 @@ thread_local! {
     static IN_HANDLER: Cell<bool> = const { Cell::new(false) };
 }
 
+fn real_sigaltstack() -> unsafe extern "C" fn(*const stack_t, *mut stack_t) -> c_int {
+    next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)
+}
+
 /// Gives the calling thread the alternate stack that faults need. The thread that joined the job has it already.
 pub fn adopt_thread() -> io::Result<()> {
     let ours = stack_t { ss_sp: Stack::new()?.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
     let mut programs = ours;
     // SAFETY: the stack is mapped for good.
-    if unsafe { next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)(&ours, &mut programs) } != 0 {
+    if unsafe { real_sigaltstack()(&ours, &mut programs) } != 0 {
         return Err(io::Error::last_os_error());
     }
     PROGRAMS_STACK.set(Some(programs));
@@ -90,7 +94,7 @@ pub fn adopt_thread() -> io::Result<()> {
 /// For a fault's handler. If it runs on an alternate stack of the program's, which may be as small as Rust's, gives the thread one
 /// of the runtime's from the handler's return on. Says whether it has: the instruction is then to fault again.
 pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
-    /// The stacks that were given in this way, each with its thread. One is used again once that has ended.
+    /// The stacks that were given in this way, each with its thread. One is freed once that has ended.
     static GIVEN: Mutex<Vec<(c_int, Stack)>> = Mutex::new(Vec::new());
     let programs = context.uc_stack;
     let is_on_it = |pointer: usize| pointer.wrapping_sub(programs.ss_sp.addr()) < programs.ss_size;
@@ -102,29 +106,28 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
     {
         return false;
     }
-    let stack = privately(|| {
+    // The kernel lets no thread change the stack that it is on, and meanwhile a signal's frame would overwrite this one.
+    // The handler's return puts the mask back.
+    change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
+    let stack =
+        Stack::new().unwrap_or_else(|error| fatal(format_args!("cannot map a stack for faults: {error}")));
+    PROGRAMS_STACK.set(Some(programs));
+    OWN_STACK.set(stack.bottom().addr());
+    context.uc_stack = stack_t { ss_sp: stack.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
+    // SAFETY: nothing else runs on the stack, which is mapped for good.
+    let result = unsafe { stack.run(|| real_sigaltstack()(&context.uc_stack, std::ptr::null_mut())) };
+    assert_eq!(result, 0, "a thread may change the alternate stack that it is not on");
+    // A lock's instructions may trap, for which the program's stack had no room.
+    change_mask(libc::SIG_UNBLOCK, FAULTS.into_iter().chain([libc::SIGSYS]));
+    privately(|| {
         let mut given = GIVEN.lock().expect("never poisoned");
         let process = rustix::process::getpid().as_raw_pid();
         // SAFETY: it takes no pointer, and sends nothing.
         let has_ended = |thread: c_int| unsafe { libc::syscall(libc::SYS_tgkill, process, thread, 0) } != 0;
-        let stack = match given.iter().position(|&(thread, _)| has_ended(thread)) {
-            Some(index) => given.swap_remove(index).1,
-            None => Stack::new()
-                .unwrap_or_else(|error| fatal(format_args!("cannot map a stack for faults: {error}"))),
-        };
+        // SAFETY: nothing runs on an ended thread's.
+        given.extract_if(.., |it| has_ended(it.0)).for_each(|(_, stack)| unsafe { stack.free() });
         given.push((rustix::thread::gettid().as_raw_pid(), stack));
-        stack
     });
-    PROGRAMS_STACK.set(Some(programs));
-    OWN_STACK.set(stack.bottom().addr());
-    context.uc_stack = stack_t { ss_sp: stack.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
-    // The kernel lets no thread change the stack that it is on, and meanwhile a signal's frame would overwrite this one.
-    // The handler's return puts the mask back.
-    change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
-    let install = next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int);
-    // SAFETY: nothing else runs on the stack, which is mapped for good.
-    let result = unsafe { stack.run(|| install(&context.uc_stack, std::ptr::null_mut())) };
-    assert_eq!(result, 0, "a thread may change the alternate stack that it is not on");
     true
 }
 

@@ -8,8 +8,9 @@
 use super::context::ProcessWide;
 use iced_x86::{Code, Decoder, DecoderOptions, Encoder, FlowControl, Instruction};
 use libc::{REG_RIP, ucontext_t};
+use lockclock::runtime::protect_code;
 use lockclock_memory::PAGE_SIZE;
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -94,7 +95,7 @@ impl Detour {
     /// Makes the function jump so far.
     fn open(&self, distance: i32) -> Option<()> {
         let replaced = self.replaced();
-        allow(&replaced, MprotectFlags::WRITE)?;
+        protect_code(&replaced, MprotectFlags::WRITE)?;
         // SAFETY: the entry is writable, and no instruction began in the bytes after the jump.
         unsafe {
             let mut bytes = (replaced.start as *const [u8; 8]).read();
@@ -103,20 +104,13 @@ impl Detour {
             // So that the function can still be decoded.
             ((replaced.start + JUMP_BYTES) as *mut u8).write_bytes(NOP, replaced.len() - JUMP_BYTES);
         }
-        allow(&replaced, MprotectFlags::empty())
+        protect_code(&replaced, MprotectFlags::empty())
     }
 }
 
 fn jump(distance: i32) -> [u8; JUMP_BYTES] {
     let [a, b, c, d] = distance.to_le_bytes();
     [JMP, a, b, c, d]
-}
-
-/// Lets some code be read and run, and allows `more`.
-fn allow(code: &Range<usize>, more: MprotectFlags) -> Option<()> {
-    let start = code.start / PAGE_SIZE * PAGE_SIZE;
-    // SAFETY: it can be read and run all the while.
-    unsafe { mprotect(start as _, code.end - start, MprotectFlags::READ | MprotectFlags::EXEC | more) }.ok()
 }
 
 /// Maps pages at some distance from the ends of jumps at these `entries`, with `more` bytes at their end. Gives both.
@@ -156,7 +150,7 @@ pub fn lay(mut detours: Vec<Detour>, shared: &Range<usize>) -> Option<()> {
         }
         Some(())
     })?;
-    allow(&pages, MprotectFlags::empty())?;
+    protect_code(&pages, MprotectFlags::empty())?;
     detours.iter().try_for_each(|detour| detour.open(distance))
 }
 
