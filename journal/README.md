@@ -354,6 +354,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [A `signalfd` shows a signal once](1460-a-signalfd-shows-a-signal-once.md)
 - [Signals that ask for an end](1740-signals-that-ask-for-an-end.md)
 - [Stores reach a mapped file before any sign](1741-signs.md)
+- [Tripwires](1830-tripwires.md)
 - [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)
 - [Whose SIGTERM it is](1372-whose-sigterm.md)
 - [Output that stays a file](1373-output-that-stays-a-file.md)
@@ -363,3 +364,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [One table of system calls](1382-one-table-of-system-calls.md)
 - [Tokens for files](1730-tokens-for-files.md)
 - [One deed for each call](1731-one-deed-for-each-call.md)
+- [Ranks get `release` by default](1820-release-for-ranks.md)
+- [A rank's thread that waits makes way](1821-a-wait-makes-way.md)
