@@ -342,6 +342,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Watching a mapped file](1341-watching-a-mapped-file.md)
 - [A store and its stamp are one step](1350-a-store-and-its-stamp.md)
 - [The runtime's locks within a section](1351-the-runtimes-locks-within-a-section.md)
+- [Sections that an atomic or an initialiser has cut](1800-sections-that-are-cut.md)
 - [File locks are publications, made out of turn](1352-file-locks-out-of-turn.md)
 - [Locks in a checkpoint](1360-locks-in-a-checkpoint.md)
 - [Showing a job its past](1361-showing-the-past.md)

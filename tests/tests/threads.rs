@@ -269,11 +269,14 @@ fn an_inner_publishing_mutex_hands_over_what_was_written_under_an_outer_lock() {
 #[test]
 fn no_call_lets_half_a_section_outlive_its_holder() {
     let program = Program::new("half_section.c");
-    for call in ["post", "barrier", "atomic", "create", "queue", "once", "dlopen"] {
+    for call in ["post", "barrier", "create", "queue", "once", "dlopen"] {
         let job = program
             .run("--on-failure continue --failure-timeout 1h --trust libresolv", &format!("{call} dies"));
         assert_eq!(job.success(), "100 100\n", "{call}");
     }
+    discarded::is_stopped_unanswered(
+        program.run("--on-failure continue --failure-timeout 1h", "atomic dies"),
+    );
 }
 
 #[test]

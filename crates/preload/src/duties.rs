@@ -3,7 +3,7 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::base::{outer_sections, stack};
+use crate::base::{cuts, outer_sections, stack};
 use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
@@ -15,12 +15,19 @@ pub const ALL: Duties = Duties {
     after,
     told: streams::discard_all,
     in_passing: || hand_over(&Call::Publish),
-    before_rpc: atomics::kept::give_up_quietly,
+    before_rpc: before_waiting,
+    before_watch: |must_wait| {
+        if (atomics::kept::has_one() || cuts::holds_initialiser_back()) && atomics::is_worker() && must_wait()
+        {
+            before_waiting();
+        }
+    },
     before_environment: settings::follow_after_interrupt,
 };
 
 pub fn before(call: &Call) {
     atomics::kept::give_up();
+    cuts::before(call);
     hand_over(call);
     mappings::unsaved::before(call);
     mappings::transfers::note_call(call);
@@ -29,6 +36,12 @@ pub fn before(call: &Call) {
     atomics::spinning::note_progress();
     outer_sections::before(call);
     stack::before(call);
+}
+
+/// Gives up what another thread may need before it can end a wait of this one's.
+fn before_waiting() {
+    atomics::kept::give_up_quietly();
+    cuts::before_waiting();
 }
 
 fn after() {

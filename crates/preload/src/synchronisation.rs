@@ -4,10 +4,11 @@
 //! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
 use crate::base::context::{in_program, is_alone, me};
-use crate::base::{commons, single_thread};
+use crate::base::{commons, cuts, single_thread};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::{CondId, LockId};
+use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -22,6 +23,8 @@ pub struct Duties {
     pub in_passing: fn(),
     /// Before it sleeps until another process has done something for it.
     pub before_rpc: fn(),
+    /// Before an instruction that may have to wait for bytes that another thread holds back. It is given a test of whether that must.
+    pub before_watch: fn(&dyn Fn() -> bool),
     /// Before it changes the environment.
     pub before_environment: fn(),
 }
@@ -34,6 +37,7 @@ static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
 pub const A_WAIT: u64 = u64::MAX;
 
 pub fn impose(duties: Duties) {
+    runtime::before_waiting(duties.before_watch);
     DUTIES.get_or_init(|| duties);
 }
 
@@ -60,15 +64,23 @@ pub fn publish() {
 
 /// The same, and saves the section so far of a lock of the runtime's own, if that is held. It may lie within the program's.
 pub fn publish_with(lock: LockId) {
-    if runtime::welcome().job.outlives(me()) && runtime::inspect(move |worker| worker.holds(lock)) {
-        // The locks of atomic words have odd names. Under any other, the program's own code has run.
-        insist(if lock.0.0.is_multiple_of(2) {
-            Call::PublishInitialiser(lock)
-        } else {
-            Call::PublishSection(lock)
-        });
+    if is_within_discardable(lock) {
+        insist(Call::PublishSection(lock));
     }
     publish();
+}
+
+/// The same where the program's own code has run under that lock, as [`cuts::end_initialiser`] says.
+pub fn publish_initialiser(lock: LockId, exempt: &[Range<usize>]) {
+    if is_within_discardable(lock) {
+        duties().inspect(|duties| (duties.before)(&Call::PublishSection(lock)));
+        cuts::end_initialiser(lock, exempt);
+    }
+    publish();
+}
+
+fn is_within_discardable(lock: LockId) -> bool {
+    runtime::welcome().job.outlives(me()) && runtime::inspect(move |worker| worker.holds(lock))
 }
 
 /// Runs `work` in a section of a lock of the runtime's own. No handler may take the same lock meanwhile.

@@ -1,6 +1,7 @@
 //! What happens when workers and machines fail, on real processes.
 
 mod chaos;
+mod cuts;
 mod errands;
 mod load;
 mod machines;

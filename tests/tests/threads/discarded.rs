@@ -1,6 +1,7 @@
 //! What libc writes for a thread within a section is part of that section, though the runtime serves it under a lock of its own.
 
 use super::Program;
+use lockclock_tests::Finished;
 
 const OUTLIVED: &str = "--on-failure continue --failure-timeout 1h";
 
@@ -32,31 +33,48 @@ fn a_section_may_put_an_earlier_state_back_into_that_array() {
     prints_as_natively("rewinds", "rewinds");
 }
 
-/// Gives how many entries the next holder finds, and how many there are once it has asked for the same initialisation.
-fn registers(story: &str) -> String {
+/// Asserts that a death in a section that could not be discarded has ended the job before its next holder could print.
+#[track_caller]
+pub fn is_stopped_unanswered(job: Finished) {
+    assert_eq!((job.status.code(), job.stdout.as_str()), (Some(70), ""), "{}", job.stderr);
+    assert!(job.stderr.contains("cannot be discarded"), "{}", job.stderr);
+}
+
+/// Prints how many entries the next holder finds, and how many there are once it has asked for the same initialisation.
+fn registers(story: &str) -> Finished {
     let program = Program::with_flags("registers_itself.c", &["-rdynamic", "-ldl"]);
     program.sandbox.compile("tests/programs/libraries/registrant.c", &["-shared", "-fPIC"]);
-    program.run(OUTLIVED, story).success()
+    program.run(OUTLIVED, story)
 }
 
 #[test]
 fn an_initialiser_or_a_constructor_that_adds_to_a_sections_write_shares_its_fate() {
     for kind in ["once", "dlopen"] {
-        assert_eq!(registers(&format!("{kind} adds dies")), "0 1\n", "{kind}");
-        assert_eq!(registers(&format!("{kind} adds lives")), "2 2\n", "{kind}");
+        assert_eq!(registers(&format!("{kind} adds dies")).success(), "0 1\n", "{kind}");
+        assert_eq!(registers(&format!("{kind} adds lives")).success(), "2 2\n", "{kind}");
     }
 }
 
 #[test]
-fn any_other_counts_as_run_before_the_section() {
+fn so_does_any_other() {
     for kind in ["once", "dlopen"] {
-        assert_eq!(registers(&format!("{kind} idles dies")), "1 1\n", "{kind}");
+        assert_eq!(registers(&format!("{kind} idles dies")).success(), "0 1\n", "{kind}");
+        assert_eq!(registers(&format!("{kind} idles lives")).success(), "1 1\n", "{kind}");
     }
+}
+
+#[test]
+fn it_is_saved_before_its_thread_waits_for_another_caller() {
+    let program = Program::new("awaited_initialiser.c");
+    for manner in ["lock", "semaphore", "pipe", "sleep", "spin", "fence", "initialiser"] {
+        program.compare(OUTLIVED, manner).success();
+    }
+    is_stopped_unanswered(program.run(OUTLIVED, "pipe dies"));
 }
 
 #[test]
 fn one_in_which_its_thread_dies_is_run_by_the_next() {
     for kind in ["once", "dlopen"] {
-        assert_eq!(registers(&format!("{kind} idles dies-within")), "0 1\n", "{kind}");
+        assert_eq!(registers(&format!("{kind} idles dies-within")).success(), "0 1\n", "{kind}");
     }
 }

@@ -47,12 +47,13 @@ fn openmps_atomic_reads_and_writes_hand_data_over() {
 }
 
 #[test]
-fn only_an_atomic_store_outlives_its_dead_holder() {
+fn no_store_outlives_its_dead_holder() {
     let program = marked("dead_holder.c", &["-fatomic-volatile"]);
-    for (manner, attempts) in [("fence", 0), ("mfence", 0), ("volatile", 0), ("atomic", 1)] {
-        let expected = format!("died 1, accounts 100 and 0, transfers 0, attempts {attempts}\n");
+    for manner in ["fence", "mfence", "volatile"] {
+        let expected = "died 1, accounts 100 and 0, transfers 0, attempts 0\n";
         assert_eq!(program.run(CONTINUE, manner).success(), expected, "{manner}");
     }
+    super::discarded::is_stopped_unanswered(program.run(CONTINUE, "atomic"));
 }
 
 #[test]

@@ -53,8 +53,11 @@ pub fn refuse(LockId(Address(address)): LockId) -> ! {
     ))
 }
 
-/// The locks that an exit would have to bar now.
+/// The locks that an exit would have to bar now. In a job that outlives its workers, the node keeps them instead.
 pub(super) fn to_be() -> Vec<LockId> {
+    if super::welcome().job.outlives_workers() {
+        return Vec::new();
+    }
     on_private_stack(|| with_driver(|driver| driver.worker().cut_sections().collect()))
 }
 

@@ -119,7 +119,8 @@ impl Marks {
             | Call::Show
             | Call::PublishAroundSections
             | Call::PublishSection(_)
-            | Call::PublishInitialiser(_) => State::Publish,
+            | Call::LeaveToOuter(_)
+            | Call::Cut(_) => State::Publish,
             Call::Ask(Question::Barrier(barrier)) => {
                 let passes = self.passes.entry(*barrier).or_default();
                 *passes += 1;

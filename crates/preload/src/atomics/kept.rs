@@ -51,11 +51,6 @@ pub fn is_possible() -> bool {
 pub fn keep(lock: LockId, effect: Effect) {
     KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0, loads: 0 }));
     MAY_HAVE_ONE.set(true);
-    runtime::before_waiting(|must_wait| {
-        if MAY_HAVE_ONE.get() && is_worker() && must_wait() {
-            give_up_quietly();
-        }
-    });
 }
 
 /// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.

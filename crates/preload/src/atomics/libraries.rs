@@ -9,7 +9,7 @@ use super::word::Word;
 use super::{is_jobs, is_worker, publish, ranks, with_word};
 use crate::base::context::ACTIVE;
 use crate::base::interposers::interposers;
-use crate::base::layout;
+use crate::base::{cuts, layout};
 use crate::synchronisation::insist;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -41,7 +41,7 @@ fn atomically<T>(object: *mut u8, size: usize, others: [*const u8; 2], work: imp
     if is_jobs(object.addr()) {
         result = with_word(object.addr(), work);
         publish();
-    } else if !ACTIVE.get() && runtime::is_shared(object.addr()) {
+    } else if is_in_region(object) {
         result = ranks::atomically(
             &[object.cast_const(), others[0], others[1]].map(|it| it.addr()..it.addr() + size),
             work,
@@ -52,6 +52,21 @@ fn atomically<T>(object: *mut u8, size: usize, others: [*const u8; 2], work: imp
         unlock_locally();
     }
     result
+}
+
+/// To be called before `value` is stored to an object [`atomically`].
+unsafe fn before_storing(object: *mut u8, value: *const u8, size: usize) {
+    // SAFETY: the caller owes so many bytes at each.
+    unsafe {
+        let is_shared = is_jobs(object.addr()) || is_in_region(object);
+        if is_shared && from_raw_parts(object, size) != from_raw_parts(value, size) {
+            cuts::before_saving();
+        }
+    }
+}
+
+fn is_in_region(object: *mut u8) -> bool {
+    !ACTIVE.get() && runtime::is_shared(object.addr())
 }
 
 /// Has `fill` give the bytes of a result. If that is shared, they are stored only afterwards, since the unlock of the object's lock would
@@ -85,6 +100,7 @@ fn lock_pointers() {
     if !is_worker() {
         return lock_locally();
     }
+    cuts::before_saving();
     publish();
     insist(Call::Lock(POINTERS));
 }
@@ -118,7 +134,10 @@ unsafe fn as_word(object: *mut u8, size: usize) -> Option<Word> {
 
 with_site!("__atomic_store", "r8", |size: usize, object: *mut u8, value: *const u8, order: Order; site| -> () {
     let Some(word) = as_word(object, size) else {
-        return atomically(object, size, [value, null()], || object.copy_from(value, size));
+        return atomically(object, size, [value, null()], || {
+            before_storing(object, value, size);
+            object.copy_from(value, size)
+        });
     };
     operations::store(word, get(value, size), order, site);
 });
@@ -131,8 +150,10 @@ with_site!("__atomic_exchange", "r9", |size: usize, object: *mut u8, value: *con
     }
     giving(result, size, |result| {
         result.copy_from(value, size);
-        let swap = || from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
-        atomically(object, size, [null(); 2], swap);
+        atomically(object, size, [null(); 2], || {
+            before_storing(object, result, size);
+            from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size))
+        });
     });
 });
 
@@ -147,7 +168,12 @@ with_site!("__atomic_compare_exchange", "r9", |size: usize, object: *mut u8, exp
     }
     let swap = |seen: *mut u8| atomically(object, size, [expected, value], || {
         let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
-        if is_equal { object.copy_from(value, size) } else { object.copy_to(seen, size) }
+        if is_equal {
+            before_storing(object, value, size);
+            object.copy_from(value, size)
+        } else {
+            object.copy_to(seen, size)
+        }
         is_equal
     });
     giving_unless(expected, size, swap, |&is_equal| is_equal)

@@ -97,7 +97,7 @@ fn fence_locally(order: Order) {
 #[inline(never)]
 fn update_in_rank(word: Word, change: impl Fn(u128) -> Option<u128> + Copy) -> u128 {
     without_change(word, &change, synchronisation::publish)
-        .unwrap_or_else(|| ranks::atomically(&[word.range()], || word.update(change)))
+        .unwrap_or_else(|| ranks::update(word, || word.update(change)))
 }
 
 #[inline(never)]

@@ -8,7 +8,7 @@ use super::sites;
 use super::word::Word;
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
-use crate::base::{actions, layout, signals, stop};
+use crate::base::{actions, cuts, layout, signals, stop};
 use crate::synchronisation::insist;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
@@ -169,6 +169,12 @@ pub(super) fn load(word: Word) -> u128 {
     }
 }
 
+/// Has `work` make an update of a word.
+pub(super) fn update<T>(word: Word, work: impl FnOnce() -> T) -> T {
+    cuts::before_saving();
+    atomically(&[word.range()], work)
+}
+
 /// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.
 ///
 /// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders.
@@ -212,7 +218,7 @@ fn serve(context: &mut ucontext_t) -> bool {
     // SAFETY: as above.
     let mut execute = || _ = unsafe { registers.execute(&instruction, word.address()) };
     if runtime::is_shared(word.address()) {
-        atomically(&[word.range()], execute);
+        update(word, execute);
     } else {
         execute();
     }

@@ -10,7 +10,7 @@
 use super::kept::{self, Effect};
 use super::word::Word;
 use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, spinning};
-use crate::base::single_thread;
+use crate::base::{cuts, single_thread};
 use crate::heap;
 use crate::synchronisation::insist;
 use crate::trust::strict;
@@ -64,6 +64,9 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
         true if word.load() == before => Effect::Unchanged,
         true => Effect::Changed,
     };
+    if effect == Effect::Changed {
+        cuts::before_saving();
+    }
     let is_unshown = effect == Effect::Changed && must_hold();
     if is_in_run && is_unshown {
         runs::go_on();

@@ -8,6 +8,7 @@ pub mod commons;
 pub mod complaints;
 pub mod context;
 pub mod cores;
+pub mod cuts;
 pub mod dispositions;
 pub mod errors;
 pub mod file_systems;

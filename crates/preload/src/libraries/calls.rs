@@ -9,7 +9,7 @@ use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
 use crate::base::image::Definition;
 use crate::base::interposers::{interposers, routed};
-use crate::base::{image, layout, single_thread};
+use crate::base::{cuts, image, layout, single_thread};
 use crate::synchronisation;
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::{Next, rebind};
@@ -99,7 +99,26 @@ unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
 
 fn as_only_loader<R>(work: impl FnOnce() -> R) -> R {
     let lock = Place::Loading.lock();
-    if single_thread::holds(lock) { work() } else { synchronisation::locked(lock, work) }
+    if !single_thread::holds(lock) {
+        return synchronisation::locked(lock, work);
+    }
+    // The caller is a constructor or a destructor, whose writes so far will be saved with the loader's.
+    cuts::before_saving();
+    work()
+}
+
+/// Has `work` run the constructors or destructors of these files, and publishes what they have written.
+fn running_programs_code(root: &image::Object, arrivals: &[Arrival], work: impl FnOnce()) {
+    // What the loader has written for them is nothing of the program's.
+    if cuts::is_in_section() {
+        synchronisation::publish_with(Place::Loading.lock());
+    }
+    work();
+    let files = arrivals.iter().map(|arrival| &arrival.object).chain([root]);
+    synchronisation::publish_initialiser(
+        Place::Loading.lock(),
+        &Vec::from_iter(files.map(image::Object::extent)),
+    );
 }
 
 /// Enters a load in the catalogue, unless it has changed nothing. Gives the first load that had this handle, or
@@ -117,8 +136,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
     if let Some(index) = earlier
         && request.mode & libc::RTLD_GLOBAL == 0
     {
-        renewal::open(&root, mode, &[]);
-        synchronisation::publish_with(Place::Loading.lock());
+        running_programs_code(&root, &[], || renewal::open(&root, mode, &[]));
         return Some(index);
     }
     take_in(&arrivals, request.mode, true);
@@ -138,8 +156,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
     let index = catalogue::add(&load);
     HANDLES.with(|handles| handles.insert(index, handle));
     renewal::note_arrivals(index, &arrivals);
-    renewal::open(&root, mode, &arrivals);
-    synchronisation::publish_with(Place::Loading.lock());
+    running_programs_code(&root, &arrivals, || renewal::open(&root, mode, &arrivals));
     earlier.or(Some(index))
 }
 
@@ -195,8 +212,8 @@ extern "C" fn close(handle: usize) -> c_int {
     if in_program() {
         as_only_loader(|| {
             load_all();
-            renewal::close(&users::file_of(handle_of(handle - layout::HANDLES.start)));
-            synchronisation::publish_with(Place::Loading.lock());
+            let root = users::file_of(handle_of(handle - layout::HANDLES.start));
+            running_programs_code(&root, &[], || renewal::close(&root));
         });
     }
     0

@@ -8,6 +8,7 @@
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ACTIVE, ProcessWide, in_program, is_alone, is_child, me};
+use crate::base::cuts::INITIALISERS;
 use crate::base::interposers::{interposers, routed};
 use crate::base::{single_thread, stop};
 use crate::synchronisation;
@@ -40,18 +41,12 @@ struct State {
     seen: FxHashMap<usize, u32>,
     /// The words of `pthread_once` whose initialisers are running, innermost last, each after [its thread](this_thread).
     running: Vec<(usize, usize)>,
-    /// The locks of all the initialisers that are running, likewise.
-    guards: Vec<(usize, LockId)>,
     marks: u16,
 }
 
 /// A rank's threads share it.
-static STATE: ProcessWide<State> = ProcessWide::new(State {
-    seen: FxHashMap::with_hasher(FxBuildHasher),
-    running: Vec::new(),
-    guards: Vec::new(),
-    marks: 0,
-});
+static STATE: ProcessWide<State> =
+    ProcessWide::new(State { seen: FxHashMap::with_hasher(FxBuildHasher), running: Vec::new(), marks: 0 });
 
 /// Some of [`State::seen`], which can be read with no lock: each use of a static that a thread has set up asks.
 static LATELY_SEEN: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; _];
@@ -80,7 +75,7 @@ unsafe fn begin(word: *mut u32) -> bool {
     if synchronise(Call::Lock(LockId(name_of(word)))).is_err() {
         stop(format_args!("began an initialisation from within itself, at {word:p}"));
     }
-    STATE.with(|state| state.guards.push((this_thread(), LockId(name_of(word)))));
+    INITIALISERS.with(|running| running.push((this_thread(), LockId(name_of(word)))));
     GUARDS.set(GUARDS.get() + 1);
     let mark = read();
     if mark != 0 {
@@ -122,14 +117,15 @@ unsafe fn finish(word: *mut u32) {
 /// Leaves, so that the next caller sees all that this one has written, even within the program's sections.
 fn hand_over(word: *mut u32) {
     if !(is_alone() && in_program()) {
-        synchronisation::publish_with(LockId(name_of(word)));
+        let mark = word.addr()..word.wrapping_add(1).addr();
+        synchronisation::publish_initialiser(LockId(name_of(word)), &[mark]);
     }
     leave(word);
 }
 
 fn leave(word: *mut u32) {
     let lock = LockId(name_of(word));
-    STATE.with(|state| state.guards.retain(|&(_, guard)| guard != lock));
+    INITIALISERS.with(|running| running.retain(|&(_, guard)| guard != lock));
     GUARDS.set(GUARDS.get() - 1);
     synchronise(Call::UnlockOwn(lock)).expect("`begin` took the lock");
 }
@@ -182,7 +178,7 @@ fn save_so_far() {
 fn initialisers_section() -> Option<LockId> {
     let outermost = runtime::inspect(|worker| worker.held().next())?;
     let is_runtimes = |lock| {
-        lock == Place::Loading.lock() || STATE.with(|state| state.guards.contains(&(this_thread(), lock)))
+        lock == Place::Loading.lock() || INITIALISERS.with(|running| running.contains(&(this_thread(), lock)))
     };
     let are_all = || runtime::inspect(|worker| Vec::from_iter(worker.held())).into_iter().all(is_runtimes);
     (is_runtimes(outermost) && are_all()).then_some(outermost)

@@ -84,7 +84,9 @@ pub fn note_held() {
     let are_saved = me() == MAIN
         || is_posix()
         || held.iter().any(|&(_, is_robust)| is_robust)
-        || runtime::inspect(|worker| worker.has_partly_saved_section());
+        || runtime::inspect(|worker| {
+            worker.has_partly_saved_section() || worker.cut_sections().next().is_some()
+        });
     // What `main` wrote while it was alone is in no section.
     let has_written = |lock| me() == MAIN || runtime::inspect(move |worker| worker.has_written_under(lock));
     let held = held.into_iter().map(|(lock, is_robust)| (lock, is_robust, are_saved && has_written(lock)));

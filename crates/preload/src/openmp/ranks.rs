@@ -7,7 +7,7 @@ use super::exports::original;
 use crate::atomics::foresight::{Caller, show_caller};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::patience::Patience;
-use crate::base::{layout, stop};
+use crate::base::{cuts, layout, stop};
 use crate::locks::stalled::{self, Kind};
 use crate::synchronisation::{insist, synchronise, synchronise_until};
 use libc::{c_int, c_void};
@@ -125,6 +125,7 @@ fn take_updates() -> bool {
 pub extern "C" fn end_atomic() {
     static END: Next = Next::new("GOMP_atomic_end\0");
     if HOLDS_UPDATES.replace(false) {
+        cuts::before_saving();
         insist(Call::UnlockOwn(UPDATES));
     }
     call_libgomp(&END);

@@ -7,7 +7,7 @@
 
 use crate::barrier::{Planner, Saves};
 use crate::context::{Context, TICK};
-use crate::registry::{Ask, Life, Registry};
+use crate::registry::{Ask, Exposure, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::{Exit, Mode};
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
@@ -229,7 +229,7 @@ impl Coordinator {
                 // A round voids every copy of all that locks have written, so it is put off if nobody can join the dead.
                 // But one that is under way may yet seat a team, which would then never come for the next.
                 // And whoever waits for bytes that the dead has held back must find them, if they were saved after all.
-                let holds_back = registry.workers[worker.0 as usize].holds_back;
+                let holds_back = registry.workers[worker.0 as usize].exposure != Exposure::None;
                 planted::bug!(HeldBackBytesDieUnpublished => let holds_back = false);
                 let goes_ahead = exit != Exit::Status(0)
                     && cx.job.mode != Mode::Threads
@@ -244,6 +244,20 @@ impl Coordinator {
 
     fn settle(&mut self, registry: &Registry, cx: &mut Context) {
         self.tell_facts(registry, cx);
+        let cut =
+            registry.workers.iter().position(|it| it.exposure == Exposure::Cut && !cx.view.has(it.node));
+        if let Some(index) = cut {
+            // Its locks would be granted again once the job had settled. Either of these ends the job instead.
+            let worker = WorkerId(index as u32);
+            return self.asks.push(match registry.workers[index].life {
+                Life::Living => Ask::Exit(worker, Exit::MachineLost),
+                _ => Ask::Stop(format!(
+                    "{} ended in a critical section of which a part had been saved, and the machine that kept its lock is lost; \
+                     unlock first",
+                    cx.job.name_of(worker)
+                )),
+            });
+        }
         for (index, record) in registry.workers.iter().enumerate() {
             if record.life == Life::Living && !cx.view.has(record.node) {
                 self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);

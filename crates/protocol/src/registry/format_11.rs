@@ -40,7 +40,7 @@ pub struct Registry {
 
 impl From<Record> for super::Record {
     fn from(Record { node, life, children, asked, verdict }: Record) -> Self {
-        Self { node, life, children, holds_back: false, asked, verdict }
+        Self { node, life, children, exposure: super::Exposure::None, asked, verdict }
     }
 }
 

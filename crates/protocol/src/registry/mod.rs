@@ -111,13 +111,22 @@ pub(crate) struct Verdict {
     pub(crate) after_round: bool,
 }
 
+/// What others can know of a worker's open sections. The first two are encoded as the `bool` of earlier formats was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Exposure {
+    None,
+    /// They may wait for its writes without its locks.
+    HeldBack,
+    /// And a section is [cut](crate::types::call::Call::Cut).
+    Cut,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) node: NodeId,
     pub(crate) life: Life,
     children: Vec<WorkerId>,
-    /// Others may wait for its writes without its locks.
-    pub(crate) holds_back: bool,
+    pub(crate) exposure: Exposure,
     /// The number of its last question, and the answer once there is one.
     pub(crate) asked: u64,
     pub(crate) verdict: Option<Verdict>,
@@ -313,7 +322,7 @@ impl Registry {
 
     fn add_worker(&mut self, node: NodeId) -> WorkerId {
         let (life, children) = (Life::Living, Vec::new());
-        self.workers.push(Record { node, life, children, holds_back: false, asked: 0, verdict: None });
+        self.workers.push(Record { node, life, children, exposure: Exposure::None, asked: 0, verdict: None });
         self.living += 1;
         WorkerId(self.workers.len() as u32 - 1)
     }
@@ -371,7 +380,12 @@ impl Registry {
                 Ok(Answer::Done)
             }
             Question::HoldsBack => {
-                self.record(worker).holds_back = true;
+                let exposure = &mut self.record(worker).exposure;
+                *exposure = Exposure::HeldBack.max(*exposure);
+                Ok(Answer::Done)
+            }
+            Question::HasCutSection(has_one) => {
+                self.record(worker).exposure = if has_one { Exposure::Cut } else { Exposure::HeldBack };
                 Ok(Answer::Done)
             }
             Question::HandlesDeaths => {
@@ -457,7 +471,8 @@ impl Registry {
             return;
         }
         let threads = job.mode == Mode::Threads;
-        let ending = ending_by(Death { worker, node: self.record(worker).node, exit }, job);
+        let death = Death { worker, node: self.record(worker).node, exit };
+        let ending = ending_by(death, job);
         match exit {
             Exit::Status(status) if threads => self.end(Ending { status, reason: None }),
             Exit::Status(0) => self.retire(worker, Life::Left(0)),
@@ -471,6 +486,13 @@ impl Registry {
                 }),
                 ..ending
             }),
+            _ if self.record(worker).exposure == Exposure::Cut => {
+                self.end(Ending::failed(format!(
+                    "{}, in a critical section that cannot be discarded: an atomic change, an initialiser or a constructor within it \
+                     has been saved. Move that out of the section",
+                    death.describe(job)
+                )))
+            }
             _ => {
                 if matches!(exit, Exit::Status(_))
                     || (self.living == 1 && self.deaths + 1 == self.workers.len())

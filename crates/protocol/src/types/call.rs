@@ -82,9 +82,11 @@ pub enum Call {
     PublishAroundSections,
     /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
     PublishSection(LockId),
-    /// The same for the lock under which an initialiser or a constructor has run. One that has stored over bytes of an outer section
-    /// is part of that: its writes are left to the outer locks, and nothing is saved.
-    PublishInitialiser(LockId),
+    /// Leaves what has been written under this lock to the sections around it, so that its own unlock saves nothing.
+    LeaveToOuter(LockId),
+    /// For a worker that its job outlives: part of this lock's section is about to be saved, by an inner lock that is not the
+    /// program's. Until an unlock has saved the rest, nobody else is granted the worker's locks, and its death ends the job.
+    Cut(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {
@@ -189,6 +191,8 @@ pub enum Question {
     Orphan,
     /// Takes back a [`Question::MarkScratch`], since these pages are being freed.
     UnmarkScratch(Range<Page>),
+    /// Says whether the worker has a section that is [cut](Call::Cut). The page logic asks this by itself.
+    HasCutSection(bool),
 }
 
 /// What a creator says of a new thread.

@@ -6,15 +6,21 @@
 //!
 //! The nodes are told the values too, so that a load which takes in more than its function needs can find out that it need not wait.
 //! And they are told the stamps, so that a store over such bytes need not.
+//!
+//! An atomic or an initialiser is saved at once all the same, which *cuts* the section around it. The registry logs that first, and is
+//! told again once an unlock has saved the rest. If the worker dies in between, the registry ends the job, and the worker's locks are
+//! never granted again: its node keeps them, and if that has died too, the job does not settle.
 
 use super::Worker;
 use super::plan::{Ending, Step};
+use super::writes::Section;
 use crate::LockId;
 use crate::types::byte_set::{ByteSet, HeldBytes};
 use crate::types::call::Question;
 use crate::wire::request::Request;
-use lockclock_memory::{Page, PageDiff};
+use lockclock_memory::{Address, Page, PageDiff};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Once bytes of more pages than this are held back, the nodes are not told the values of a page between two others.
 const MOST_PAGES_TOLD: usize = 64;
@@ -40,6 +46,38 @@ impl Worker {
         };
         for lock in saved.into_iter().rev() {
             self.steps.push_front(Step::Release { lock, ending: Ending::Keep });
+        }
+    }
+
+    /// Whether the section of this lock has stored over unsaved bytes of an outer one, other than on the worker's stack.
+    pub fn builds_on_outer(&self, lock: LockId) -> bool {
+        self.writes.sections.iter().any(|section| section.lock == lock && section.builds_on_outer)
+    }
+
+    /// The bytes that an unlock of this lock would have saved at the worker's last lock call or publication.
+    pub fn written_under(&self, lock: LockId) -> impl Iterator<Item = Range<Address>> {
+        self.writes.sections.iter().filter(move |section| section.lock == lock).flat_map(Section::written)
+    }
+
+    pub(super) fn plan_cut(&mut self, lock: LockId) {
+        if self.cut_sections().next().is_none() {
+            self.steps.push_back(Step::Ask(Question::HasCutSection(true)));
+        }
+        let section = self.writes.section(lock).expect("the lock is held");
+        (section.is_programs, section.is_cut) = (true, true);
+    }
+
+    /// Follows the release of an unlock, which would have saved all that was written in its section and those within it anyway.
+    pub(super) fn plan_end_of_cuts(&mut self, lock: LockId) {
+        if self.is_outlived && self.cut_sections().next().is_some() {
+            self.writes
+                .sections
+                .iter_mut()
+                .skip_while(|it| it.lock != lock)
+                .for_each(|it| (it.is_programs, it.is_cut) = (false, false));
+            if self.cut_sections().next().is_none() {
+                self.steps.push_back(Step::Ask(Question::HasCutSection(false)));
+            }
         }
     }
 

@@ -163,15 +163,12 @@ impl Worker {
                 self.plan_comparison();
                 self.then(Step::Publish(None));
             }
-            Call::PublishSection(lock) | Call::PublishInitialiser(lock) if !self.holds(lock) => {
+            Call::PublishSection(lock) | Call::LeaveToOuter(lock) | Call::Cut(lock) if !self.holds(lock) => {
                 return Err(Refusal::NotHeld);
             }
-            Call::PublishInitialiser(lock)
-                if self.writes.section(lock).is_some_and(|it| it.builds_on_outer) =>
-            {
-                self.steps.extend([Step::Compare, Step::LeaveToOuter(lock)]);
-            }
-            Call::PublishSection(lock) | Call::PublishInitialiser(lock) => {
+            Call::LeaveToOuter(lock) => self.steps.extend([Step::Compare, Step::LeaveToOuter(lock)]),
+            Call::Cut(lock) => self.plan_cut(lock),
+            Call::PublishSection(lock) => {
                 self.plan_comparison();
                 self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
             }
@@ -220,6 +217,7 @@ impl Worker {
         }
         let ending = if is_programs { Ending::Unlock } else { Ending::UnlockOwn };
         self.then(Step::Release { lock, ending });
+        self.plan_end_of_cuts(lock);
     }
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.

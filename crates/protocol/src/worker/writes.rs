@@ -27,10 +27,10 @@ pub(super) struct Section {
     pub has_written: bool,
     /// Some of that has been saved before its end, and can no longer be discarded.
     pub is_partly_saved: bool,
-    /// Whether a rank has said that its lock is one of the program's.
+    /// Whether the worker has said that its lock is one of the program's.
     pub is_programs: bool,
     /// Part of what the program wrote in it, or in such a section within it, has been saved before its end. An atomic's own change
-    /// does not count.
+    /// counts only if the job [outlives](super::held_back) the worker.
     pub is_cut: bool,
     /// It has stored over unsaved bytes of an outer section, other than on the worker's stack. Only watched stores are seen.
     pub builds_on_outer: bool,
@@ -39,6 +39,18 @@ pub(super) struct Section {
     /// The pages on which it may have stored to other sections' bytes without changing them, and without being watched.
     unseen: Range<Page>,
     pages: Pages,
+}
+
+impl Section {
+    /// The runs of bytes that are bound to it.
+    pub fn written(&self) -> impl Iterator<Item = Range<Address>> {
+        self.pages.iter().flat_map(|(page, diff)| {
+            let address = |offset: usize| Address(page.start().0 + offset as u64);
+            diff.iter()
+                .flat_map(|diff| diff.runs())
+                .map(move |(at, run)| address(at)..address(at + run.len()))
+        })
+    }
 }
 
 /// The pages that a section could have stored to, with its changes. A twin cannot see a store of the value that was

@@ -1,7 +1,7 @@
 /* A thread dies in the middle of a transfer, just after a fence. The next holder must find neither half.
  *
  * dead_holder fence|mfence|volatile|atomic|polled
- * With `atomic` an atomic store takes the fence's place, and stays. With `polled` the thread lives, and `main` polls for its volatile store. */
+ * With `atomic` an atomic store takes the fence's place, and the job must stop. With `polled` the thread lives, and `main` polls for its volatile store. */
 #include "../common.h"
 #include <stdatomic.h>
 

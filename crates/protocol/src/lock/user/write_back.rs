@@ -122,6 +122,9 @@ impl LockUser {
 
     /// Forgets a worker that has ended, and holds nothing.
     pub fn forget_worker(&mut self, worker: WorkerId) {
-        self.sections.remove(&worker);
+        // One that has left a cut section keeps its locks for good.
+        if !self.holds_any(worker) {
+            self.sections.remove(&worker);
+        }
     }
 }

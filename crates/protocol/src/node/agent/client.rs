@@ -118,7 +118,7 @@ pub(crate) struct Client {
     pub held_back: BTreeSet<Page>,
     /// Its unlock has written, so every barrier that follows must show that.
     pub is_promised: bool,
-    /// One of its open sections is saved in part. If it leaves in good order, it has barred that lock.
+    /// One of its open sections is saved in part. If it leaves in good order a job that does not outlive it, it has barred that lock.
     pub has_cut_section: bool,
     /// The ticks for which it has waited for a lock or a signal, once a worker has died.
     pub slept: u32,

@@ -177,8 +177,12 @@ impl Agent {
                 format!("{} ended inside an unlock, with its section half saved", cx.job.name_of(worker));
             return cx.ask_registry(Ask::Stop(reason));
         }
-        // After any other status the job ends, or goes back.
         let client = self.clients.of(worker);
+        // They stay locked, as on one machine. If it has died, the registry ends the job.
+        if client.has_cut_section && cx.job.outlives(worker) {
+            return;
+        }
+        // After any other status the job ends, or goes back.
         let has_vanished = client.has_cut_section && client.exit == Some(Exit::Status(0));
         if has_vanished && self.locks.holds_any(worker) {
             return cx.ask_registry(Ask::Stop(format!(

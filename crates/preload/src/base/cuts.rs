@@ -1,0 +1,131 @@
+//! Atomics and initialisers within the program's sections, in a worker that its job outlives.
+//!
+//! Their writes may be half of a change that the section is to complete, and nothing tells such writes from others. But if they were held
+//! back until the unlock, those who use them could wait for a section that waits for them. So an atomic's change is saved at once, and an
+//! initialiser as soon as its thread may be waiting. The section is [cut](Call::Cut) first.
+
+use super::commons;
+use super::context::{Flag, ProcessWide, Solo, in_program, me};
+use super::layout::COMMONS;
+use super::stack;
+use lockclock::runtime;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use std::ops::Range;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The locks under which this worker's initialisers are running, each after a number for its thread. Their sections are not the program's.
+pub static INITIALISERS: ProcessWide<Vec<(usize, LockId)>> = ProcessWide::new(Vec::new());
+
+/// The section that an initialiser's writes have been left to, until it ends or its thread waits.
+static HEIR: Solo<Option<LockId>> = Solo::new();
+/// Whether there is one. Every call and system call asks.
+static HAS_HEIR: Flag = Flag::new();
+/// The ticks and publications since there has been one. After so many, its thread counts as waiting.
+static DELAYS: AtomicU32 = AtomicU32::new(0);
+const MOST_DELAYS: u32 = 16;
+
+/// The innermost of the program's sections that the caller has begun before it took `inner`, if its death would discard that.
+fn section_around(inner: Option<LockId>) -> Option<LockId> {
+    if !runtime::welcome().job.outlives(me()) {
+        return None;
+    }
+    let is_programs = |&lock: &LockId| {
+        commons::is_programs(lock)
+            && runtime::is_own(lock)
+            && INITIALISERS.with(|running| running.iter().all(|&(_, other)| other != lock))
+    };
+    runtime::privately(|| {
+        let held = runtime::inspect(move |it| Vec::from_iter(it.held().take_while(|&it| Some(it) != inner)));
+        held.into_iter().rfind(is_programs)
+    })
+}
+
+/// Whether the caller is in any.
+pub fn is_in_section() -> bool {
+    section_around(None).is_some()
+}
+
+fn call(call: Call) {
+    runtime::call(call).expect("the lock is held, and a publication is never refused");
+}
+
+/// To be called before a lock of the runtime's saves something that the program has written.
+pub fn before_saving() {
+    section_around(None).map(Call::Cut).into_iter().for_each(call);
+}
+
+/// Saves and publishes what an initialiser has written under this lock, or leaves that to the section around it. No section of the
+/// program's guards the memory that is `exempt`.
+///
+/// It is left for good if it has stored over that section's bytes. So it is if a later job may resume this one, since that would find half
+/// a section even if this one stopped. Otherwise a rank's is saved at once, since not all of a rank's waits are seen.
+pub fn end_initialiser(lock: LockId, exempt: &[Range<usize>]) {
+    if runtime::inspect(move |worker| worker.builds_on_outer(lock)) {
+        return call(Call::LeaveToOuter(lock));
+    }
+    match section_around(Some(lock)).filter(|_| has_written(lock, exempt)) {
+        Some(section) if in_program() => {
+            call(Call::LeaveToOuter(lock));
+            HEIR.with(move |heir| _ = heir.get_or_insert(section));
+            DELAYS.store(0, Relaxed);
+            HAS_HEIR.set(true);
+        }
+        Some(_) if runtime::welcome().run != 0 => call(Call::LeaveToOuter(lock)),
+        section => section.map(Call::Cut).into_iter().chain([Call::PublishSection(lock)]).for_each(call),
+    }
+}
+
+/// Whether the program's thread holds an initialiser's writes back, and could save them now.
+pub fn holds_initialiser_back() -> bool {
+    HAS_HEIR.get() && in_program() && !runtime::in_handler()
+}
+
+fn take_heir(is_meant: impl FnOnce(&mut LockId) -> bool) -> Option<LockId> {
+    HEIR.with(|heir| heir.take_if(is_meant)).inspect(|_| HAS_HEIR.set(false))
+}
+
+/// To be called before the program's thread may wait for another, which may need such an initialiser first.
+pub fn before_waiting() {
+    if holds_initialiser_back()
+        && let Some(section) = take_heir(|_| true)
+        && runtime::inspect(move |worker| worker.holds(section))
+    {
+        [Call::Cut(section), Call::PublishSection(section)].into_iter().for_each(call);
+    }
+}
+
+/// To be told of each call that the program's synchronisation makes.
+pub fn before(call: &Call) {
+    if HAS_HEIR.get()
+        && let Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::Wait { lock, .. } = *call
+    {
+        take_heir(move |section| *section == lock);
+    }
+    if matches!(call, Call::Lock(_) | Call::TryLock(_) | Call::Wait { .. } | Call::Ask(_)) {
+        before_waiting();
+    } else if *call == Call::Publish {
+        note_delay();
+    }
+}
+
+/// To be told of each tick of the thread's timer. One that polls may do nothing else, or only publish.
+pub fn note_delay() {
+    if HAS_HEIR.get() && DELAYS.fetch_add(1, Relaxed) >= MOST_DELAYS {
+        before_waiting();
+    }
+}
+
+fn has_written(lock: LockId, exempt: &[Range<usize>]) -> bool {
+    // That finds the latest writes.
+    call(Call::PublishAroundSections);
+    let is_exempt = |run: Range<usize>| {
+        let covers = |range: &Range<usize>| range.start <= run.start && run.end <= range.end;
+        exempt.iter().chain([&COMMONS]).any(covers) || stack::is_own(run.start)
+    };
+    runtime::privately(|| {
+        let runs = runtime::inspect(move |worker| Vec::from_iter(worker.written_under(lock)));
+        !runs.into_iter().map(|run| run.start.0 as usize..run.end.0 as usize).all(is_exempt)
+    })
+}
