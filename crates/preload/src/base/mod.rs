@@ -9,6 +9,7 @@ pub mod complaints;
 pub mod context;
 pub mod cores;
 pub mod cuts;
+pub mod detours;
 pub mod dispositions;
 pub mod errors;
 pub mod file_systems;
