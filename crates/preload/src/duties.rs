@@ -15,6 +15,7 @@ pub const ALL: Duties = Duties {
     after,
     told: streams::discard_all,
     in_passing: || hand_over(&Call::Publish),
+    in_run: || pass_on(&Call::Publish),
     before_rpc: before_waiting,
     before_watch: |must_wait| {
         if (atomics::kept::has_one() || cuts::holds_initialiser_back()) && atomics::is_worker() && must_wait()
@@ -54,11 +55,16 @@ fn after() {
 
 /// The part that can be done in the middle of a function on a stream.
 fn hand_over(call: &Call) {
+    random::give_back();
+    pass_on(call);
+}
+
+/// All of that but what another thread can recall when it needs it.
+fn pass_on(call: &Call) {
     streams::discard_all();
     output::before(call);
     mappings::unseen::show();
     settings::post_changes();
-    random::give_back();
     mappings::transfers::refuse_handlers_writes();
     heap::before(call);
     locks::once::before(call);

@@ -21,6 +21,8 @@ pub struct Duties {
     pub told: fn(),
     /// Before a publication that is made [in passing](publish_in_passing).
     pub in_passing: fn(),
+    /// Before an atomic that joins a run, and is published with that.
+    pub in_run: fn(),
     /// Before it sleeps until another process has done something for it.
     pub before_rpc: fn(),
     /// Before an instruction that may have to wait for bytes that another thread holds back. It is given a test of whether that must.
@@ -146,6 +148,12 @@ pub fn refresh() {
             (duties.told)();
             (duties.after)();
         }
+    }
+}
+
+pub fn before_joining_run() {
+    if let Some(duties) = duties() {
+        (duties.in_run)();
     }
 }
 

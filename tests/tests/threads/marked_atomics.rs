@@ -47,6 +47,21 @@ fn openmps_atomic_reads_and_writes_hand_data_over() {
 }
 
 #[test]
+fn a_flag_that_joins_a_run_of_atomics_hands_output_over() {
+    let program = marked("printed_turns.c", &["-fopenmp", "-fatomic-volatile"]);
+    for manner in ["atomics", "volatile"] {
+        program.compare("", manner).success();
+    }
+}
+
+#[test]
+fn a_flag_hands_settings_over() {
+    if installed(&["c++"]) {
+        marked("flagged_format.cpp", &[]).compare("", "").success();
+    }
+}
+
+#[test]
 fn no_store_outlives_its_dead_holder() {
     let program = marked("dead_holder.c", &["-fatomic-volatile"]);
     for manner in ["fence", "mfence", "volatile"] {

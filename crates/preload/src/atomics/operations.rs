@@ -12,6 +12,7 @@ use super::foresight::Caller;
 use super::word::Word;
 use super::{kept, off_shared_stack, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
+use crate::services::settings;
 use crate::synchronisation;
 use libc::c_int;
 use lockclock::runtime;
@@ -31,13 +32,14 @@ impl Order {
 
 #[inline(always)]
 pub fn load(word: Word) -> u128 {
-    if ACTIVE.get() {
-        spinning::note_atomic_load();
-        kept::note_load();
-    } else if runtime::is_shared(word.address()) {
-        return ranks::load(word);
+    if !ACTIVE.get() {
+        return if runtime::is_shared(word.address()) { ranks::load(word) } else { word.load() };
     }
-    word.load()
+    spinning::note_atomic_load();
+    kept::note_load();
+    let value = word.load();
+    settings::follow_after_load();
+    value
 }
 
 /// For the call that returns to `site`.

@@ -12,7 +12,7 @@ use super::word::Word;
 use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, spinning};
 use crate::base::{cuts, single_thread};
 use crate::heap;
-use crate::synchronisation::insist;
+use crate::synchronisation::{self, insist};
 use crate::trust::strict;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -38,6 +38,10 @@ pub fn update(word: Word, site: usize, is_relaxed: bool, execute: &mut dyn FnMut
 
 fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() -> bool) -> Effect {
     runs::end_gap();
+    // Any update may be a flag, and a kept lock may be given up where no service can be called. One that has work to do ends the run.
+    if kept::has_one() {
+        synchronisation::before_joining_run();
+    }
     let lock = lock_of(word.address());
     let previous = kept::take(lock, |effect| match effect {
         _ if runs::is_unordered() && !is_in_run => false,

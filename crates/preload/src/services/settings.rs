@@ -108,7 +108,9 @@ static PLACE_CHANGES: AtomicU64 = AtomicU64::new(0);
 /// A hash of `TZ`, as of the last `tzset`. Two zones may differ only in summer.
 static ZONE: AtomicU64 = AtomicU64::new(0);
 static STACK_BYTES: AtomicU64 = AtomicU64::new(0);
+/// Whether an interrupt has come since this thread last looked at the plain settings, and at all of them.
 static MAY_BE_BEHIND: Flag = Flag::new();
+static ANY_MAY_BE_BEHIND: Flag = Flag::new();
 static IS_SUSPENDED: Flag = Flag::new();
 static IS_PUT_OFF: Flag = Flag::new();
 
@@ -435,6 +437,22 @@ pub fn follow() {
 /// To be told of each interrupt. A plain load may now show the thread that another has gone on from a change.
 pub fn note_interrupt() {
     MAY_BE_BEHIND.set(true);
+    ANY_MAY_BE_BEHIND.set(true);
+}
+
+/// To be called after each atomic load of marked code. That is a call of the program's, so libc is not using any setting.
+#[inline(always)]
+pub fn follow_after_load() {
+    #[cold]
+    fn catch_up() {
+        if is_time() && !IS_PUT_OFF.get() {
+            ANY_MAY_BE_BEHIND.set(false);
+            follow();
+        }
+    }
+    if ANY_MAY_BE_BEHIND.get() {
+        catch_up();
+    }
 }
 
 /// To be called before the program uses a [plain](Setting::is_plain) setting. It may be in the middle of any function of libc's.
