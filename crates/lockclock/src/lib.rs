@@ -19,6 +19,7 @@ mod heap;
 pub mod interpose;
 mod marked;
 mod mutex;
+mod panics;
 mod region;
 pub mod runtime;
 

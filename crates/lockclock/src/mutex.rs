@@ -1,5 +1,6 @@
 //! Mutexes in shared memory.
 
+use crate::panics::Moment;
 use crate::{Error, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
@@ -126,13 +127,13 @@ impl<T> Mutex<T> {
 #[must_use]
 pub struct MutexGuard<'a, T> {
     pub(crate) mutex: &'a Mutex<T>,
-    /// The section is a destructor's, on the way of an earlier panic. Another that left the destructor would abort.
-    began_in_panic: bool,
+    /// The section may be a destructor's, on the way of an earlier panic.
+    began: Moment,
 }
 
 impl<'a, T> MutexGuard<'a, T> {
     fn new(mutex: &'a Mutex<T>) -> Self {
-        Self { mutex, began_in_panic: std::thread::panicking() }
+        Self { mutex, began: Moment::now() }
     }
 }
 
@@ -153,7 +154,7 @@ impl<T> DerefMut for MutexGuard<'_, T> {
 
 impl<T> Drop for MutexGuard<'_, T> {
     fn drop(&mut self) {
-        if std::thread::panicking() && !self.began_in_panic {
+        if self.began.is_before_panic() {
             runtime::fatal(format_args!(
                 "a panic in a critical section ends the rank; the section is discarded"
             ));

@@ -44,6 +44,7 @@ pub fn mark_scratch<T>(memory: *const [T]) {
 fn address(question: Question) -> Result<NonNull<u8>, Error> {
     let answer = runtime::call(Call::Ask(question))?;
     crate::interpose::guard_locks();
+    crate::panics::count();
     match answer {
         Answer::Address(start) => Ok(NonNull::new(start.0 as *mut u8).expect("shared memory is not at zero")),
         other => unreachable!("a region was answered by {other:?}"),
