@@ -25,6 +25,7 @@ pub mod outer_sections;
 pub mod own_addresses;
 pub mod patience;
 pub mod program;
+pub mod provisos;
 pub mod registrations;
 pub mod rights;
 pub mod signal_set;

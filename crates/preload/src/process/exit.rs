@@ -8,11 +8,13 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, in_program, is_child};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
+use crate::base::provisos::Proviso;
 use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
 use crate::services::streams;
 use crate::{fortran, libraries, trust};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
+use std::iter::from_fn;
 
 /// The most exit handlers, destructors of C++'s globals included, that can wait to be run.
 const MAX_HANDLERS: usize = 1 << 24;
@@ -31,13 +33,13 @@ enum Handler {
 struct Handlers {
     /// How many of the first were registered before the executable's constructors ran.
     early: usize,
-    all: List<Handler, MAX_HANDLERS>,
+    all: List<(Handler, Proviso), MAX_HANDLERS>,
 }
 
 // SAFETY: zeroes are empty lists.
 static HANDLERS: Record<Handlers> = unsafe { Record::at(Place::ExitHandlers) };
 // SAFETY: as above.
-static QUICK_HANDLERS: Record<List<Destructor, MAX_HANDLERS>> =
+static QUICK_HANDLERS: Record<List<(Destructor, Proviso), MAX_HANDLERS>> =
     unsafe { Record::at(Place::QuickExitHandlers) };
 static HAS_MAIN_RETURNED: Flag = Flag::new();
 /// Whether this thread has called `exit`, which a handler may call again.
@@ -136,8 +138,8 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
 }
 
 /// Runs each handler that `take` gives.
-fn run_each(status: c_int, take: impl Fn(&mut Handlers) -> Option<Handler>) {
-    while let Some(handler) = HANDLERS.with(&take) {
+fn run_each(status: c_int, take: impl Fn(&mut Handlers) -> Option<(Handler, Proviso)>) {
+    for (handler, _) in from_fn(|| HANDLERS.with(&take)).filter(|(_, proviso)| proviso.holds()) {
         // SAFETY: the program gave the function with this argument.
         unsafe {
             match handler {
@@ -151,14 +153,15 @@ fn run_each(status: c_int, take: impl Fn(&mut Handlers) -> Option<Handler>) {
 /// Runs the handlers that a file has left, as its destructors end.
 fn finalize(file: usize) {
     run_each(0, |Handlers { early, all }| {
-        let index = all.iter().rposition(|it| matches!(*it, Handler::Plain(.., owner) if owner == file))?;
+        let index = all.iter().rposition(|it| matches!(it.0, Handler::Plain(.., owner) if owner == file))?;
         *early -= usize::from(index < *early);
         Some(all.remove(index))
     });
 }
 
 unsafe extern "C" fn run_quick_handlers(_: *mut c_void) {
-    while let Some(handler) = in_program().then(|| QUICK_HANDLERS.with(List::pop)).flatten() {
+    let take = || in_program().then(|| QUICK_HANDLERS.with(List::pop)).flatten();
+    for (handler, _) in from_fn(take).filter(|(_, proviso)| proviso.holds()) {
         // SAFETY: the program gave the function, which takes no argument.
         unsafe { handler(std::ptr::null_mut()) };
     }
@@ -166,7 +169,8 @@ unsafe extern "C" fn run_quick_handlers(_: *mut c_void) {
 
 /// Adds a handler that any thread can run. It gives 0, or -1 if there is no room.
 fn add(handler: Handler) -> c_int {
-    HANDLERS.with(|handlers| handlers.all.try_push(handler)).map_or(-1, |()| 0)
+    let entry = (handler, Proviso::now());
+    HANDLERS.with(|handlers| handlers.all.try_push(entry)).map_or(-1, |()| 0)
 }
 
 fn is_shared_file(owner: usize) -> bool {
@@ -187,6 +191,8 @@ interposers! {
         real(owner);
     };
     /// And `at_quick_exit` here.
-    fn [__cxa_at_quick_exit](handler: Destructor, owner: usize) -> c_int where is_shared_file(owner)
-        => QUICK_HANDLERS.with(|handlers| handlers.try_push(handler)).map_or(-1, |()| 0);
+    fn [__cxa_at_quick_exit](handler: Destructor, owner: usize) -> c_int where is_shared_file(owner) => {
+        let entry = (handler, Proviso::now());
+        QUICK_HANDLERS.with(|handlers| handlers.try_push(entry)).map_or(-1, |()| 0)
+    };
 }

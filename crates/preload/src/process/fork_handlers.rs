@@ -3,6 +3,7 @@
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::in_program;
 use crate::base::interposers::interposers;
+use crate::base::provisos::Proviso;
 use crate::libraries;
 use libc::{c_int, pid_t};
 
@@ -17,6 +18,7 @@ struct Handlers {
     in_child: Handler,
     /// The address by which their file names itself to `__cxa_finalize`.
     owner: usize,
+    proviso: Proviso,
 }
 
 // SAFETY: zeroes are an empty list.
@@ -24,7 +26,8 @@ static HANDLERS: Record<List<Handlers, MAX_HANDLERS>> = unsafe { Record::at(Plac
 
 /// Runs `fork` between the handlers, in libc's order.
 pub fn around(fork: impl FnOnce() -> pid_t) -> pid_t {
-    let all = HANDLERS.with(|all| all.to_vec());
+    let mut all = HANDLERS.with(|all| all.to_vec());
+    all.retain(|it| it.proviso.holds());
     // A child could not load the library of a handler.
     all.iter().filter_map(|it| it.in_child).for_each(|handler| _ = libraries::reach(handler as usize));
     // SAFETY: the program gave the function, which takes no argument.
@@ -45,6 +48,7 @@ interposers! {
     /// `pthread_atfork` comes here. The handlers of private libraries stay with their globals, in each worker.
     fn [__register_atfork](before: Handler, in_parent: Handler, in_child: Handler, owner: usize) -> c_int
         where in_program() && (owner == 0 || libraries::is_programs(owner)) => {
-        HANDLERS.with(|all| all.try_push(Handlers { before, in_parent, in_child, owner })).map_or(libc::ENOMEM, |()| 0)
+        let handlers = Handlers { before, in_parent, in_child, owner, proviso: Proviso::now() };
+        HANDLERS.with(|all| all.try_push(handlers)).map_or(libc::ENOMEM, |()| 0)
     };
 }
