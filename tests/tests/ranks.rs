@@ -408,6 +408,19 @@ fn a_dead_writer_keeps_no_timed_reader_out() {
 }
 
 #[test]
+fn many_dead_writers_keep_no_timed_reader_out() {
+    let options = "--ranks 12 --on-failure continue --failure-timeout 1h";
+    assert_eq!(run("dying", "nor_do_many", options, MECHANISMS[0]).success(), "ok\n".repeat(4));
+}
+
+#[test]
+fn a_new_barrier_in_cleared_memory_knows_no_old_member() {
+    let options = "--ranks 3 --on-failure continue --failure-timeout 1h";
+    let job = run("dying", "a_new_barrier_in_cleared_memory_knows_no_old_member", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
 fn a_rank_may_pin_its_memory() {
     for case in ["may_be_pinned", "may_be_pinned 1"] {
         assert_eq!(run("flags", case, "--ranks 2 --memory 64M", MECHANISMS[0]).success(), "ok\nok\n");

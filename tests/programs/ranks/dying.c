@@ -97,12 +97,8 @@ static void a_new_barrier_in_cleared_memory_knows_of_no_death(void) {
 }
 
 /* Readers keep meeting at the lock's gate, and then ask whether there is a writer. Only one that has waited for half a second may fail. */
-static void a_dead_writer_keeps_no_timed_reader_out(void) {
+static void read_among_readers(pthread_rwlock_t *lock) {
     enum { TRIES = 100 };
-    pthread_rwlock_t *lock = region("lock", sizeof *lock);
-    lockclock_handles_deaths();
-    if (rank == 1) OK(pthread_rwlock_wrlock(lock)), raise(SIGKILL);
-    EQUAL(lockclock_barrier(), EOWNERDEAD);
     int failures = 0;
     for (int i = 0; i < TRIES; i++) {
         struct timespec now = from_now(CLOCK_REALTIME, 0);
@@ -112,5 +108,36 @@ static void a_dead_writer_keeps_no_timed_reader_out(void) {
     EQUAL(failures, 0);
 }
 
-MAIN(CASE(a_dead_writer_keeps_no_timed_reader_out), CASE(a_new_barrier_in_cleared_memory_knows_of_no_death),
+static void a_dead_writer_keeps_no_timed_reader_out(void) {
+    pthread_rwlock_t *lock = region("lock", sizeof *lock);
+    lockclock_handles_deaths();
+    if (rank == 1) OK(pthread_rwlock_wrlock(lock)), raise(SIGKILL);
+    EQUAL(lockclock_barrier(), EOWNERDEAD);
+    read_among_readers(lock);
+}
+
+/* They are more than the lock has names for. */
+static void nor_do_many(void) {
+    pthread_rwlock_t *lock = region("lock", sizeof *lock);
+    lockclock_handles_deaths();
+    if (rank >= 4) OK(pthread_rwlock_wrlock(lock)), raise(SIGKILL);
+    EQUAL(lockclock_barrier(), EOWNERDEAD);
+    read_among_readers(lock);
+}
+
+static void a_new_barrier_in_cleared_memory_knows_no_old_member(void) {
+    pthread_barrier_t *barrier = region("barrier", sizeof *barrier);
+    lockclock_handles_deaths();
+    for (int other = 1; other <= 2; other++) {
+        if (rank == 0) memset(barrier, 0, sizeof *barrier), OK(pthread_barrier_init(barrier, NULL, 2));
+        BARRIER();
+        if (other == 2 && rank == 1) raise(SIGKILL);
+        EQUAL(lockclock_barrier(), other == 2 ? EOWNERDEAD : 0);
+        if (rank == 0 || rank == other) CHECK(pthread_barrier_wait(barrier) <= 0);
+        BARRIER();
+    }
+}
+
+MAIN(CASE(nor_do_many), CASE(a_new_barrier_in_cleared_memory_knows_no_old_member),
+     CASE(a_dead_writer_keeps_no_timed_reader_out), CASE(a_new_barrier_in_cleared_memory_knows_of_no_death),
      CASE(a_late_store_of_an_inner_section_is_seen_exactly), CASE(a_stray_store_goes_with_it), CASE(a_long_inner_section_saves_no_neighbour))

@@ -51,6 +51,17 @@ static void member_never_came_while_main_keeps_watch(void) {
     CHECK(result == (void *)EOWNERDEAD);
 }
 
+static void member_of_a_new_team_never_came(void) {
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t first = start(meet, NULL);
+    CHECK(!meet(NULL) && !finish(first));
+    sem_wait(&done), sem_wait(&done);
+    pthread_t survivor = start(meet, NULL);
+    start(die, NULL);
+    sem_wait(&done);
+    CHECK(finish(survivor) == (void *)EOWNERDEAD);
+}
+
 static void *meet_twice(void *unused) { return meet(unused) ?: meet(unused); }
 
 static void member_keeps_watch(void) {
@@ -124,6 +135,44 @@ static void *take_word(void *dies) {
     return dies ? die(NULL) : NULL;
 }
 
+static int is_registered, runs;
+
+static void count_run(void) { runs++; }
+static void judge_runs(void) { _exit(runs != 1); }
+
+static void *register_once(void *dies_within) {
+    pthread_mutex_lock(&mutex);
+    if (!is_registered) is_registered = !atexit(count_run) && !at_quick_exit(count_run);
+    if (!dies_within) pthread_mutex_unlock(&mutex);
+    return die(NULL);
+}
+
+static void registered_twice(void (*end)(int)) {
+    atexit(judge_runs), at_quick_exit(judge_runs);
+    pthread_join(start(register_once, &runs), NULL);
+    pthread_join(start(register_once, NULL), NULL);
+    end(1);
+}
+
+static void ring(int signal) { sem_post(&done); }
+static void *wind_up_and_die(void *unused) { return signal(SIGALRM, ring), alarm(1), die(unused); }
+
+static void *listen_for_alarm(void *mask) {
+    pthread_sigmask(SIG_UNBLOCK, mask, NULL);
+    signal(SIGALRM, ring), alarm(1);
+    while (sem_wait(&done)) {}
+    return NULL;
+}
+
+/* The second is for a thread, since `main` has blocked it. */
+static void alarms(void) {
+    pthread_join(start(wind_up_and_die, NULL), NULL);
+    while (sem_wait(&done)) {}
+    sigset_t mask;
+    sigemptyset(&mask), sigaddset(&mask, SIGALRM), pthread_sigmask(SIG_BLOCK, &mask, NULL);
+    finish(start(listen_for_alarm, &mask));
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 2);
     handle_deaths();
@@ -131,10 +180,14 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "never-came")) member_never_came(0);
     if (!strcmp(arguments[1], "never-came-timed")) member_never_came(1);
     if (!strcmp(arguments[1], "never-came-watched")) member_never_came_while_main_keeps_watch();
+    if (!strcmp(arguments[1], "new-team")) member_of_a_new_team_never_came();
     if (!strcmp(arguments[1], "keeps-watch")) member_keeps_watch();
     if (!strcmp(arguments[1], "first-child")) start(start_auditor_and_die, NULL), sem_wait(&done);
     if (!strcmp(arguments[1], "half-unmapped")) half_unmapped();
     if (!strcmp(arguments[1], "half-synced")) half_synced();
+    if (!strcmp(arguments[1], "exit")) registered_twice(exit);
+    if (!strcmp(arguments[1], "quick-exit")) registered_twice(quick_exit);
+    if (!strcmp(arguments[1], "alarm")) alarms();
     if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);
     return 0;
 }

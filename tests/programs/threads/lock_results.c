@@ -234,6 +234,18 @@ static void main_half_way(void) {
     pthread_exit(NULL);
 }
 
+static void *try_to_write(void *lock) { return (void *)(long)pthread_rwlock_trywrlock(lock); }
+
+/* Each lock goes out of scope while it is held. */
+static __attribute__((noinline)) void abandon_locks(int writes, int is_assigned) {
+    pthread_rwlock_t lock = PTHREAD_RWLOCK_INITIALIZER;
+    pthread_spinlock_t spin;
+    if (!is_assigned) pthread_rwlock_init(&lock, NULL);
+    CHECK(!(writes ? pthread_rwlock_wrlock : pthread_rwlock_rdlock)(&lock));
+    CHECK(finish(start(try_to_write, &lock)) == (void *)EBUSY);
+    CHECK(!pthread_spin_init(&spin, 0) && !pthread_spin_trylock(&spin));
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 2);
     if (!strcmp(arguments[1], "robust")) robust();
@@ -246,6 +258,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "same-address")) same_address();
     if (!strcmp(arguments[1], "plain-after-robust")) plain_after_robust();
     if (!strcmp(arguments[1], "new-after-stalled")) new_after_stalled();
+    if (!strcmp(arguments[1], "abandoned")) for (int i = 0; i < 9; i++) abandon_locks(i & 2, i & 4);
     if (!strcmp(arguments[1], "reused")) reused();
     return 0;
 }

@@ -1,6 +1,7 @@
 //! The rarer results of lock calls, and what is left after a thread's death.
 
 use super::Program;
+use lockclock_tests::{Signal, signal};
 
 fn gives_native_result(options: &str, case: &str) {
     Program::new("lock_results.c").compare(options, case).success();
@@ -145,6 +146,43 @@ fn a_barrier_gives_up_on_a_dead_member_that_never_came_however_main_waits() {
     outlives_a_death("never-came");
     outlives_a_death("never-came-timed");
     outlives_a_death("never-came-watched");
+}
+
+#[test]
+fn a_barrier_that_main_has_used_earlier_misses_a_dead_member_of_its_next_team() {
+    outlives_a_death("new-team");
+}
+
+#[test]
+fn a_lock_in_the_place_of_one_that_was_abandoned_is_a_new_one() {
+    gives_native_result("", "abandoned");
+}
+
+#[test]
+fn an_exit_handler_is_discarded_with_its_section() {
+    outlives_a_death("exit");
+    outlives_a_death("quick-exit");
+}
+
+#[test]
+fn an_alarm_outlives_the_thread_that_has_set_it() {
+    outlives_a_death("alarm");
+}
+
+#[test]
+fn a_timed_lock_behind_a_writer_ends_while_a_machine_is_paused() {
+    for (options, manner) in [("", "writes")] {
+        let Program { sandbox, name } = Program::with_flags("timed_behind_writer.c", &["-Wl,-z,now"]);
+        let options = format!("--nodes 3 --name {} --failure-timeout 1h {options}", sandbox.job_name());
+        let job = sandbox.start(&format!("run {options} -- ./{name} {manner}"));
+        job.eventually("the writer", || job.stderr().contains("ready").then_some(()));
+        let node = job.eventually("a node", || sandbox.status()?["nodes"][1]["pid"].as_u64()) as u32;
+        signal(node, Signal::STOP);
+        std::fs::write(sandbox.path("paused"), "").unwrap();
+        job.eventually("the deadline", || job.stderr().contains("ended").then_some(()));
+        signal(node, Signal::CONT);
+        job.finish().success();
+    }
 }
 
 #[test]

@@ -64,15 +64,14 @@ fn kind(lock: Address) -> *mut u32 {
     (lock.0 + KIND_OFFSET) as *mut u32
 }
 
-/// The threads that hold a lock for writing, or wait to.
+/// The thread that has a lock's gate for writing, and some of those that wait for it.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
 struct Writers {
-    /// Those for whom there was no place below. One of these that dies stays counted.
-    unnamed: u16,
+    unused: u16,
     /// The run of the job that they are of. A region may outlive that, with its bytes but not its holders.
     run: u16,
-    /// Each is a worker's number plus one, or 0.
+    /// Each is a worker's number plus one, or 0. The first place is taken only with the gate.
     named: [u32; NAMED_WRITERS],
 }
 
@@ -110,10 +109,8 @@ unsafe fn read_writers(lock: Address) -> Writers {
 
 /// # Safety
 /// The lock must be the caller's.
-unsafe fn settle_writers(lock: Address, Writers { unnamed, run, named }: Writers) {
-    for (index, word) in
-        std::iter::once(u32::from(run) << u16::BITS | u32::from(unnamed)).chain(named).enumerate()
-    {
+unsafe fn settle_writers(lock: Address, Writers { run, named, .. }: Writers) {
+    for (index, word) in std::iter::once(u32::from(run) << u16::BITS).chain(named).enumerate() {
         // SAFETY: the caller's promise.
         unsafe { settle(writers(lock).cast::<u32>().add(index), word) };
     }
@@ -123,17 +120,21 @@ fn own_name() -> u32 {
     runtime::welcome().worker.0 + 1
 }
 
-fn add_writer(lock: Address) {
-    with_writers(lock, |writers| match writers.named.iter_mut().find(|name| **name == 0) {
-        Some(free) => *free = own_name(),
-        None => writers.unnamed += 1,
-    });
+/// Names the caller before it waits, which spares the gate that time. False if there is no room.
+fn add_waiter(lock: Address) -> bool {
+    with_writers(lock, |writers| {
+        writers.named[1..].iter_mut().find(|name| **name == 0).map(|free| *free = own_name()).is_some()
+    })
+}
+
+/// Names a caller that has the gate.
+fn add_holder(lock: Address) {
+    with_writers(lock, |writers| writers.named[0] = own_name());
 }
 
 fn remove_writer(lock: Address) {
-    with_writers(lock, |writers| match writers.named.iter_mut().find(|name| **name == own_name()) {
-        Some(own) => *own = 0,
-        None => writers.unnamed = writers.unnamed.saturating_sub(1),
+    with_writers(lock, |writers| {
+        writers.named.iter_mut().find(|name| **name == own_name()).map(std::mem::take)
     });
 }
 
@@ -147,7 +148,7 @@ fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
         synchronisation::insist(Call::UnlockOwn(writers_lock(lock)));
         Some(now)
     };
-    let Some(Writers { unnamed, named, .. }) = runtime::holding_handlers(look) else { return true };
+    let Some(Writers { named, .. }) = runtime::holding_handlers(look) else { return true };
     let may_ask = runtime::welcome().job.outlives_workers();
     let lives = |name: u32| {
         let is_dead = may_ask && runtime::call(Call::Alive(WorkerId(name - 1))) == Ok(Answer::Alive(false));
@@ -158,9 +159,7 @@ fn has_writer(lock: Address, deadline: Option<Deadline>) -> bool {
         }
         !is_dead
     };
-    unnamed > 0
-        || named.into_iter().any(|name| name != 0 && lives(name))
-        || stalled::is_barred(LockId(lock), Kind::Writer)
+    named.into_iter().any(|name| name != 0 && lives(name)) || stalled::is_barred(LockId(lock), Kind::Writer)
 }
 
 /// Takes the gate for a reader that is not to block, unless there is a writer or the deadline passes.
@@ -196,7 +195,30 @@ fn is_reading(lock: Address) -> bool {
     READING.with(|reading| reading.held.contains_key(&own(lock)))
 }
 
+/// Gives up what the caller holds of an earlier lock at this address, which was never unlocked.
+fn forget_earlier(lock: Address) {
+    if let Some((number, _)) = READING.with(|reading| reading.held.remove(&own(lock))) {
+        leave(seat(lock, number));
+    } else if is_writing(lock) {
+        stalled::note_kind(LockId(lock), None);
+        leave(LockId(lock));
+    }
+}
+
+/// Does so if a thread's lock shows no trace of its hold, and so has been set up anew by assignment.
+fn forget_if_replaced(lock: Address) {
+    // SAFETY: both are in the caller's lock.
+    let is_replaced = || unsafe {
+        is_reading(lock) && seats(lock).read_volatile() == 0
+            || is_writing(lock) && !read_writers(lock).named.contains(&own_name())
+    };
+    if ACTIVE.get() && is_replaced() {
+        forget_earlier(lock);
+    }
+}
+
 fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
+    forget_if_replaced(lock);
     if is_reading(lock) {
         READING.with(|reading| reading.held.get_mut(&own(lock)).map(|(_, depth)| *depth += 1));
         return Ok(());
@@ -245,31 +267,41 @@ fn find_seat(lock: Address) -> Option<u32> {
 }
 
 fn write(lock: Address, patience: Patience) -> Result<(), c_int> {
+    forget_if_replaced(lock);
     if is_writing(lock) || is_reading(lock) {
         return Err(own_way(patience));
     }
-    // A try that fails never counts as a writer that waits.
-    if let Patience::None | Patience::Invalid = patience {
-        return drive_readers_out(lock, patience).inspect(|()| add_writer(lock));
-    }
-    add_writer(lock);
-    drive_readers_out(lock, patience).inspect_err(|_| remove_writer(lock))
+    // That takes a lock and a save, which have no deadline.
+    let is_named = matches!(patience, Patience::Endless) && add_waiter(lock);
+    drive_readers_out(lock, patience, is_named)
 }
 
-/// Takes the gate, at a moment when no seat is occupied.
-fn drive_readers_out(lock: Address, patience: Patience) -> Result<(), c_int> {
+/// Takes the gate, at a moment when no seat is occupied. The caller is named from then on, unless it `is_named` already.
+fn drive_readers_out(lock: Address, patience: Patience, is_named: bool) -> Result<(), c_int> {
     let mut turn = WRITERS_TURN;
+    // A try that fails never counts as a writer that waits.
+    let is_try = matches!(patience, Patience::None | Patience::Invalid);
+    let is_named_at_gate = !is_named && !is_try;
     loop {
         acquire_as(Kind::Writer, LockId(lock), patience)?;
+        if is_named_at_gate {
+            add_holder(lock);
+        }
         let Some(occupied) = first_occupied(lock, patience, turn) else {
             // SAFETY: as in `read`. Any seat stands for all.
             if !ACTIVE.get() && unsafe { barred::is_barred(seat(lock, 0)) } {
                 return Err(stalled::turn_away(LockId(lock), patience));
             }
+            if is_try {
+                add_holder(lock);
+            }
             pass_on_seats(lock);
             stalled::note_kind(LockId(lock), Some(Kind::Writer));
             return Ok(());
         };
+        if is_named_at_gate {
+            remove_writer(lock);
+        }
         leave(LockId(lock));
         acquire(occupied, patience)?;
         leave(occupied);
@@ -332,6 +364,7 @@ waits!(Lock, |_| true => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrloc
 interposers! {
     fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
         stalled::revive(LockId(name_of(lock)));
+        forget_earlier(name_of(lock));
         settle(seats(name_of(lock)), 0);
         settle_writers(name_of(lock), Writers::default());
         if !ACTIVE.get() {

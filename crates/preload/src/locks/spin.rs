@@ -6,6 +6,7 @@ use super::{is_shared, name_of};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
+use crate::base::single_thread::holds;
 use crate::synchronisation::synchronise;
 use libc::{c_int, pthread_spinlock_t};
 use lockclock_protocol::LockId;
@@ -31,6 +32,10 @@ fn give_up(lock: LockId) -> c_int {
 interposers! {
     fn [pthread_spin_init](lock: Lock, sharing: c_int) -> c_int as real where is_shared(lock) => {
         stalled::revive(LockId(name_of(lock)));
+        // The memory has been used again without an unlock.
+        if holds(LockId(name_of(lock))) {
+            give_up(LockId(name_of(lock)));
+        }
         real(lock, sharing)
     };
     fn [pthread_spin_lock](lock: Lock) -> c_int where is_shared(lock) => take(LockId(name_of(lock)), Patience::Endless);

@@ -15,6 +15,9 @@ use crate::types::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Stands among a barrier's users from the end of one of them until its next phase is complete. A new team may have it by then.
+const VACANCY: WorkerId = WorkerId(u32::MAX);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Gathering {
     waiting: Vec<WorkerId>,
@@ -41,7 +44,7 @@ pub(super) struct Barriers {
 impl Gathering {
     /// Once all its users are known, the death of any other worker says nothing about who will come.
     fn has_strangers(&self, barrier: Barrier) -> bool {
-        self.users.len() + self.dead < count(barrier)
+        self.users.contains(&VACANCY) || self.users.len() + self.dead < count(barrier)
     }
 }
 
@@ -57,7 +60,11 @@ impl Barriers {
 
     /// Another may take the place of a worker that has finished.
     pub fn forget(&mut self, worker: WorkerId) {
-        self.some.values_mut().for_each(|gathering| _ = gathering.users.remove(&worker));
+        for Gathering { users, .. } in self.some.values_mut() {
+            if users.remove(&worker) {
+                users.insert(VACANCY);
+            }
+        }
     }
 
     /// Tells whether the worker was waiting.
@@ -235,6 +242,9 @@ impl Registry {
         self.barriers.busy.remove(&barrier);
         let gathering = self.barriers.some.get_mut(&barrier).expect("it has had waiters");
         gathering.given_up &= broken;
+        if !broken {
+            gathering.users.remove(&VACANCY);
+        }
         let waiting = std::mem::take(&mut gathering.waiting);
         self.pass(waiting, broken);
     }

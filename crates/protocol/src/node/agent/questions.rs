@@ -7,7 +7,7 @@ use crate::barrier::{MeshEvent, Passage, Permission, Wishes};
 use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
-use crate::types::job::Ending;
+use crate::types::job::{Ending, Mode};
 use crate::wire::request::{Done, Pass};
 use crate::wire::{Arrival, ToCoordinator};
 use lockclock_memory::Stamp;
@@ -85,7 +85,10 @@ impl Agent {
             Question::MarkScratch(ref pages) if pages.is_empty() || !cx.job.outlives_workers() => {
                 Some(Answer::Done)
             }
-            Question::NewBarrier(_) if !self.clients.knows_of_a_death() => Some(Answer::Done),
+            // Only a rank's may have the name of an old one, whose members could yet die.
+            Question::NewBarrier(_) if cx.job.mode == Mode::Threads && !self.clients.knows_of_a_death() => {
+                Some(Answer::Done)
+            }
             Question::Join(thread) => self.clients.result_of(thread).map(Answer::Joined),
             _ => None,
         }
