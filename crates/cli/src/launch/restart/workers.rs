@@ -105,7 +105,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         let file =
             if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
         let mut needs_flush = false;
-        let is_settled = record(term, |recorder| {
+        record(term, |recorder| {
             let records = recorder.prepare_burst(id, pid, change, writer);
             needs_flush = file.is_some_and(|file| recorder.needs_flush(pid, file));
             records
@@ -114,7 +114,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
         }
         let answer = if needs_flush { ToWorker::Flush } else { ToWorker::Lease }(await_lease(term)?);
-        warden::send(socket, &encode(&answer)).map(|()| is_settled).map_err(|_| Over)
+        warden::send(socket, &encode(&answer)).map_err(|_| Over)
     };
     let (machine, founder) = term.command();
     let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
@@ -134,8 +134,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
-            FromWorker::Write(change, writer) => write(change, Some(writer)).map(drop)?,
-            FromWorker::Change(change) if change.is_write() => settle(write(change, None)?)?,
+            FromWorker::Write(change, writer) => write(change, writer)?,
             FromWorker::Wrote(thread, outcome) => {
                 recorder.lock().expect("a panic aborts").note_outcome(pid, thread, outcome);
                 settle_looks()?
@@ -240,6 +239,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 recorder.lock().expect("a panic aborts").note_look(id, &inquiry, looks::answer_of(found));
                 settle_looks()?
             }
+            FromWorker::Locking(inode, time) => {
+                recorder.lock().expect("a panic aborts").sections.note_request(id, inode, time);
+                settle_looks()?
+            }
             FromWorker::Contending(stake) => {
                 let showing = inquiries::note_stake(term, stake)?;
                 warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?
@@ -259,10 +262,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let file = super::output::identity(term)?;
                 warden::send(socket, &encode(&ToWorker::OutputFile(file))).map_err(|_| Over)?
             }
-            FromWorker::Gather(occasion) => match super::output::gather(term, id, occasion)? {
-                true => go()?,
-                false => warden::send(socket, &encode(&ToWorker::Again)).map_err(|_| Over)?,
-            },
+            FromWorker::Gather(occasion) => {
+                let held = super::output::gather(term, id, occasion)?;
+                warden::send(socket, &encode(&ToWorker::Gathered(held))).map_err(|_| Over)?
+            }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
@@ -410,7 +413,7 @@ fn is_hidden(term: &Term, pid: u32, change: &Change) -> Result<bool, Over> {
     let (names, skipped) = match change {
         Change::Directory(name) | Change::Creation(name) => (vec![name], 1),
         Change::Look(name) | Change::Mode(name) | Change::Removal(name) => (vec![name], 0),
-        Change::Move(from, to) => (vec![from, to], 1),
+        Change::Move(from, to) | Change::Link(from, to) => (vec![from, to], 1),
         _ => return Ok(false),
     };
     let paths = Vec::from_iter(names.into_iter().filter_map(|name| resolve(pid, name)));

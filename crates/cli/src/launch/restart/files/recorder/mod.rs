@@ -11,12 +11,12 @@ use contents::PIECE_BYTES;
 
 use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
-use super::names::{is_posix, is_shared, resolve};
+use super::names::{is_posix, place_of, resolve};
 use super::stash::Stashes;
 use super::uncopied::Roll;
-use super::{caches, sight};
+use super::{birth_of, caches, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name, Outcome, Writer};
 use rustix::fs::{fstat, tell};
@@ -45,6 +45,8 @@ pub struct Recorder {
     known: BTreeMap<PathBuf, Known>,
     /// The inodes of the files that lay under those names.
     inodes: BTreeSet<u64>,
+    /// The files that have been empty and had one name when they were written to. The log lacks none of their old bytes.
+    once_empty: BTreeSet<Birth>,
     /// The files that any machine has renamed [without a copy](super::uncopied).
     pub uncopied: Roll,
     /// The pieces that are in the log for good, under any name. Such a file needs none a second time.
@@ -58,6 +60,9 @@ pub struct Recorder {
     claiming: Option<PathBuf>,
     /// The files that have been read, as they last were then, each with those who have read that.
     read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
+    /// As [`to_be_remade`](super::to_be_remade) has given them, and one that the program is about to use as it is.
+    pub to_be_remade: BTreeMap<PathBuf, Version>,
+    pub stale_input: Option<PathBuf>,
     /// How many have counted against [`MAX_READ`].
     readings: usize,
     /// The links that have been recorded, each with what it said.
@@ -79,7 +84,7 @@ pub struct Recorder {
     /// The name that the last change was to make, if something that the log does not know had that.
     taken: Option<PathBuf>,
     looks: looks::Looks,
-    sections: super::sections::Sections,
+    pub sections: super::sections::Sections,
     /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
     unstashed_bytes: u64,
@@ -125,11 +130,16 @@ impl Recorder {
     /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
-        let are_durable = self.stashes.are_durable;
+        let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
-        *self =
-            Self { looks, sections, ..Self::new(interval, self.disks, &self.outputs, self.reruns_children) };
-        self.stashes.are_durable = are_durable;
+        let to_be_remade = std::mem::take(&mut self.to_be_remade);
+        *self = Self {
+            looks,
+            sections,
+            to_be_remade,
+            ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
+        };
+        self.stashes.data = data;
     }
 
     /// Whether the log says when this machine's children have run.
@@ -165,19 +175,21 @@ impl Recorder {
             | Change::Mode(name)
             | Change::Removal(name)
             | Change::Follow(name) => self.note_links(pid, name),
-            Change::Move(from, to) => [from, to].into_iter().for_each(|name| self.note_links(pid, name)),
+            Change::Move(from, to) | Change::Link(from, to) => {
+                [from, to].into_iter().for_each(|name| self.note_links(pid, name))
+            }
             _ => {}
         }
         self.record(worker, pid, change);
     }
 
-    /// The same for a change to one file. A `writer` is to [tell its outcome](Self::note_outcome).
+    /// The same for a change to one file. The `writer` is to [tell its outcome](Self::note_outcome).
     pub fn prepare_burst(
         &mut self,
         worker: WorkerId,
         pid: u32,
         change: Change,
-        writer: Option<Writer>,
+        writer: Writer,
     ) -> Vec<Record> {
         let open = |file: &RawFd| {
             let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
@@ -196,21 +208,20 @@ impl Recorder {
         self.note_change(worker, pid, change);
         if let Some((_, source)) = &file {
             // Other calls may ask for far more than they will write.
-            let is_exact = writer.is_some_and(|it| it.address.is_some());
+            let is_exact = writer.address.is_some();
             self.make_room(source, if is_exact { bytes.end - bytes.start } else { 0 });
         }
         if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
             // An open file may have been renamed meanwhile.
             if source != path {
+                let status = (bytes.start == 0).then(|| fs::metadata(&source).ok()).flatten();
+                self.once_empty
+                    .extend(status.filter(|it| it.len() == 0 && it.nlink() == 1).map(|it| birth_of(&it)));
                 self.save(&path, 0..0);
             }
-            match (self.known.get(&path).map(|it| it.place.clone()), writer) {
-                (Some(place), Some(writer)) => {
-                    let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
-                    self.records.extend(self.bursts.prepare(self.disks, call));
-                }
-                (Some(place), None) => self.records.extend(self.bursts.prepare_untold(place, &source)),
-                (None, _) => {}
+            if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
+                let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
+                self.records.extend(self.bursts.prepare(self.disks, call));
             }
         }
         self.take_records()
@@ -394,7 +405,7 @@ impl Recorder {
         self.taken = None;
         let changed = match &change {
             Change::Creation(it) | Change::Directory(it) | Change::Mode(it) | Change::Removal(it) => vec![it],
-            Change::Move(from, to) => vec![from, to],
+            Change::Move(from, to) | Change::Link(from, to) => vec![from, to],
             _ => Vec::new(),
         };
         caches::renew(Vec::from_iter(changed.into_iter().filter_map(any)).iter().map(PathBuf::as_path));
@@ -445,6 +456,7 @@ impl Recorder {
                 }
             }),
             Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
+            Change::Link(from, to) => any(&to).iter().for_each(|to| self.save_link(any(&from), to)),
             Change::Move(from, to) => {
                 existing(&from).zip(any(&to)).iter().for_each(|(from, to)| self.save_move(from, to))
             }
@@ -510,6 +522,6 @@ impl Recorder {
     }
 
     fn place_of(&self, path: &Path) -> Place {
-        Place { disks: (!is_shared(path)).then_some(self.disks), path: path.into() }
+        place_of(path, self.disks)
     }
 }
