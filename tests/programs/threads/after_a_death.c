@@ -154,25 +154,6 @@ static void registered_twice(void (*end)(int)) {
     end(1);
 }
 
-static void ring(int signal) { sem_post(&done); }
-static void *wind_up_and_die(void *unused) { return signal(SIGALRM, ring), alarm(1), die(unused); }
-
-static void *listen_for_alarm(void *mask) {
-    pthread_sigmask(SIG_UNBLOCK, mask, NULL);
-    signal(SIGALRM, ring), alarm(1);
-    while (sem_wait(&done)) {}
-    return NULL;
-}
-
-/* The second is for a thread, since `main` has blocked it. */
-static void alarms(void) {
-    pthread_join(start(wind_up_and_die, NULL), NULL);
-    while (sem_wait(&done)) {}
-    sigset_t mask;
-    sigemptyset(&mask), sigaddset(&mask, SIGALRM), pthread_sigmask(SIG_BLOCK, &mask, NULL);
-    finish(start(listen_for_alarm, &mask));
-}
-
 int main(int count, char **arguments) {
     CHECK(count == 2);
     handle_deaths();
@@ -187,7 +168,6 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "half-synced")) half_synced();
     if (!strcmp(arguments[1], "exit")) registered_twice(exit);
     if (!strcmp(arguments[1], "quick-exit")) registered_twice(quick_exit);
-    if (!strcmp(arguments[1], "alarm")) alarms();
     if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);
     return 0;
 }

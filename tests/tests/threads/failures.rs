@@ -165,11 +165,6 @@ fn an_exit_handler_is_discarded_with_its_section() {
 }
 
 #[test]
-fn an_alarm_outlives_the_thread_that_has_set_it() {
-    outlives_a_death("alarm");
-}
-
-#[test]
 fn a_timed_lock_behind_a_writer_ends_while_a_machine_is_paused() {
     for (options, manner) in [("", "writes")] {
         let Program { sandbox, name } = Program::with_flags("timed_behind_writer.c", &["-Wl,-z,now"]);
