@@ -28,3 +28,4 @@ The registry's flag took the place of a `bool`, and has the same first two encod
 ## With `--data`
 
 A stop is not enough there, since a job that resumed would find the half. To refuse that data for good would lose it. So such an initialiser is part of its section, and a deadlock that follows is named.
+Atomics within sections are too common for that, so theirs is still an open bug.

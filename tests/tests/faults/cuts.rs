@@ -64,13 +64,11 @@ fn a_rank_that_finishes_in_such_a_section_leaves_its_mutex_locked() {
 #[test]
 fn a_job_that_resumes_finds_nothing_of_such_a_section() {
     let options = "run --nodes 3 --data data --failure-timeout 1h";
-    for kind in ["once"] {
-        let (sandbox, job) = start(options, &format!("{kind} within"));
-        holder(&job);
-        sandbox.black_out(job);
-        let resumed = sandbox.run(&format!("{options} --resume --ranks 3 -- ./cut_sections {kind} resumed"));
-        assert_eq!(resumed.success(), "found 0 0\n".repeat(3), "{kind}");
-    }
+    let (sandbox, job) = start(options, "once within");
+    holder(&job);
+    sandbox.black_out(job);
+    let resumed = sandbox.run(&format!("{options} --resume --ranks 3 -- ./cut_sections once resumed"));
+    assert_eq!(resumed.success(), "found 0 0\n".repeat(3));
 }
 
 /// Asserts that each look found just the sections that had come to their unlocks. Gives how many workers died, and whether one did so

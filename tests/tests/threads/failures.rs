@@ -166,7 +166,7 @@ fn an_exit_handler_is_discarded_with_its_section() {
 
 #[test]
 fn a_timed_lock_behind_a_writer_ends_while_a_machine_is_paused() {
-    for (options, manner) in [("", "writes")] {
+    for (options, manner) in [("", "writes"), ("", "reads")] {
         let Program { sandbox, name } = Program::with_flags("timed_behind_writer.c", &["-Wl,-z,now"]);
         let options = format!("--nodes 3 --name {} --failure-timeout 1h {options}", sandbox.job_name());
         let job = sandbox.start(&format!("run {options} -- ./{name} {manner}"));
