@@ -13,6 +13,7 @@ mod alarm;
 pub mod barred;
 mod borrowing;
 mod calls;
+pub mod cancellation;
 mod census;
 mod driver;
 mod emulator;
@@ -49,6 +50,7 @@ mod site;
 mod space;
 mod state;
 mod step;
+mod thread_end;
 mod turns;
 pub mod user_signals;
 mod waiting;
@@ -68,16 +70,16 @@ pub use notes::note;
 pub use overruns::{forget_skipped, skipped_periods};
 pub use own_time::own_time;
 pub use signals::{
-    action_of, adopt_thread, deferred_fatal, die, divert_termination, fatal_request, in_handler,
-    interrupt_call, is_in_handler, keep_sigsys, may_be_in_handler, note_programs_stack, on_crash,
-    on_exhaustion, on_new_handler, on_own_crash, pass_on_sigsys, reserve_signal, signals_relayed,
-    take_handled,
+    action_of, adopt_thread, around_actions, deferred_fatal, die, divert_termination, fatal_request,
+    in_handler, interrupt_call, is_in_handler, keep_sigsys, may_be_in_handler, note_programs_stack, on_crash,
+    on_exhaustion, on_own_crash, pass_on_sigsys, reserve_signal, signals_relayed, take_handled,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, shared_ranges};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
 pub use step::is_held_back;
+pub use thread_end::AtThreadEnd;
 pub use turns::{is_another_threads_turn, is_own, thread_number};
 pub use waiting::{before_waiting, never_wait_under, without_waiting};
 
@@ -135,6 +137,18 @@ pub fn is_dealt(address: usize) -> bool {
 pub fn inspect<T>(look: impl FnOnce(&Worker) -> T) -> T {
     join::ensure();
     on_private_stack(move || with_driver(move |driver| look(driver.worker())))
+}
+
+/// The image's tripwires, once this worker's own stores have tripped them. It must be in no call.
+pub fn tripwires() -> &'static lockclock_sys::image::Tripwires {
+    on_private_stack(|| with_driver(|driver| (driver.trip_stored(), driver.memory().image.tripwires()).1))
+}
+
+/// The blocks that those have tripped since this was last asked, unless it never was. With the number of the latest interrupt.
+pub fn take_stored() -> Option<(std::collections::BTreeSet<lockclock_memory::Block>, u32)> {
+    on_private_stack(|| {
+        with_driver(|driver| Some((driver.between_calls()?.0.take_stored()?, driver.interrupt().latest())))
+    })
 }
 
 /// Notes that a lock which is held has room for a [mark](barred). Tells whether any lock may have one.
