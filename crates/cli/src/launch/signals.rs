@@ -261,10 +261,13 @@ fn take(signal: UserSignal) {
         Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
         _ => {
             change(|state| state.undecided += 1);
-            threads::spawn(make_room);
+            let has_ended = matches!(state().stage, Stage::Ended(_));
+            // Natively such a program would still be waiting for its reader, and die of the signal.
+            if !has_ended {
+                threads::spawn(make_room);
+            }
             threads::spawn(move || await_answer(number));
             threads::spawn(move || {
-                let has_ended = matches!(state().stage, Stage::Ended(_));
                 if !reaches_job(signal) {
                     interrupt(number);
                 }
