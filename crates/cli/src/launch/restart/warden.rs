@@ -99,8 +99,9 @@ pub fn run(
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
     if !has_left {
         warden.remove_stashes();
-        // The initiator has the count on its disk, but the job may be resumed without that.
-        if shown_at_first.is_some_and(|it| it < shown())
+        // The initiator has the count on its disk, but the job may be resumed without that. A refusal changes nothing.
+        if ending.status != Ending::FAILED
+            && shown_at_first.is_some_and(|it| it < shown())
             && let Some(term) = warden.term()
             && term.incarnation.place_of(warden.me).is_some_and(|place| place > 0)
         {
