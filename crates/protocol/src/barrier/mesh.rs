@@ -342,7 +342,7 @@ impl Mesh {
     fn pass(&mut self, pass: Pass, cx: &mut Context) -> Passage {
         self.meetings += 1;
         if self.is_first(cx) && self.meetings.is_multiple_of(cx.job.limits.barriers_per_round.into()) {
-            cx.tell_coordinator(ToCoordinator::Stepped);
+            cx.tell_coordinator(ToCoordinator::RoundIsDue);
         }
         let members = std::mem::take(&mut self.gathered);
         Passage { barrier: self.barrier, members, pass, has_serial: self.is_first(cx) }

@@ -133,7 +133,7 @@ impl Coordinator {
             ToCoordinator::MeshWantsRound(mesh) => self.next.meshes.push((mesh, from)),
             ToCoordinator::WantToSave => self.saves.handle_wish(cx),
             ToCoordinator::ExpectsSaves => self.saves.handle_answer(cx),
-            ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
+            ToCoordinator::RoundIsDue => self.roundless = cx.job.limits.barriers_per_round,
             ToCoordinator::MeshClosed { barrier, meetings } => self.planner.handle_closed(barrier, meetings),
             ToCoordinator::Recovered { lost } => {
                 self.lost = self.lost.or(lost);

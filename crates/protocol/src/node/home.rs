@@ -4,6 +4,7 @@
 //! All else ([`Locks`], [`Pages`], [`Conds`], [`WriteBacks`]) is the primary's alone, and is rebuilt in each epoch.
 
 use super::coordinator::Coordinator;
+use super::waste::Waste;
 use crate::context::Context;
 use crate::disk::AfterSync;
 use crate::lock::{Conds, Locks};
@@ -46,6 +47,7 @@ pub(crate) struct Home {
     /// Idle, except at the registry's primary.
     coordinator: Coordinator,
     round_finished: bool,
+    waste: Waste,
 }
 
 impl Home {
@@ -61,7 +63,7 @@ impl Home {
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
         (self.coordinator, self.round_finished) = (Coordinator::default(), false);
-        (self.conds, self.write_backs, self.early_write_backs) = Default::default();
+        (self.conds, self.write_backs, self.early_write_backs, self.waste) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -219,7 +221,7 @@ impl Home {
     fn finish_write_back(&mut self, occasion: Occasion, cx: &mut Context) {
         match occasion {
             Occasion::Publisher(node, request_id, _) => cx.send(node, Message::Done(request_id)),
-            Occasion::Round => self.round_finished = true,
+            Occasion::Round => (self.round_finished, self.waste) = (true, Waste::default()),
             Occasion::Recovery => self.stage = Stage::Noticing(self.pages.notice_batches.last()),
         }
     }
@@ -228,12 +230,16 @@ impl Home {
         let chains = &mut self.chains;
         match (op, effect, &then, self.stage) {
             (Op::Write(write), Effect::Changed(pages), ..) => {
+                self.waste.note_writes(pages.len(), cx);
                 self.pages.at(write.block, chains, cx).handle_written(&write, pages, then)
             }
             (Op::Own(block, pages, owner), ..) => {
                 self.pages.at(block, chains, cx).handle_owned(pages, owner, then)
             }
-            (Op::Save(lock, ..), ..) => self.locks.handle_saved(lock, chains, cx),
+            (Op::Save(lock, batch, _), ..) => {
+                self.waste.note_save(&batch.changes, chains, cx);
+                self.locks.handle_saved(lock, chains, cx)
+            }
             (Op::Mark, _, Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(),
             (Op::Mark, _, Some(Then::Recover), Stage::Confirming(shards)) => {
                 // A tombstone must be later than the bytes that dead nodes have left, too.

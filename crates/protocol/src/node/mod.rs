@@ -14,6 +14,7 @@ pub(crate) mod home;
 mod post;
 mod service;
 mod status;
+mod waste;
 
 pub use crate::context::Event;
 pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE};

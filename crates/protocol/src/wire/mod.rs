@@ -173,8 +173,8 @@ pub enum ToCoordinator {
     Flushed,
     /// The sender's checkpointer is to be answered after a round.
     WantRound,
-    /// A mesh has passed so many barriers that a round is due, to move the low watermark on.
-    Stepped,
+    /// A round is due, to move the low watermark on: a mesh has passed many barriers, or a home keeps much in vain.
+    RoundIsDue,
     /// A mesh has been closed.
     MeshClosed {
         /// The barrier that it served.

@@ -129,6 +129,8 @@ pub(crate) struct Client {
     pub oldest: Option<Stamp>,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
+    /// Its time when it last unlocked its only lock. That becomes its floor at its next acquire, when the release has been taken.
+    pub left_sections: Stamp,
     /// How its process ended, and whether the registry has been sent that.
     pub exit: Option<Exit>,
     pub exit_sent: bool,

@@ -92,6 +92,9 @@ impl Agent {
         self.clients.of(worker).has_cut_section = release.leaves_cut_section;
         cx.counters.sections += u64::from(release.joined) + u64::from(!release.keep);
         if self.locks.held_by(worker).all(|held| held == lock) {
+            if !release.keep {
+                self.clients.of(worker).left_sections = release.time;
+            }
             let pages = release.changes.page_count();
             self.pages.keep_private_writes(&mut release.changes, cx);
             if release.changes.page_count() < pages && release.promise != Promise::None {

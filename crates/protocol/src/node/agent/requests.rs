@@ -84,6 +84,7 @@ impl Agent {
                     Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
             Request::Acquire { lock, wait, written, unlocked } => {
+                client.floor = client.floor.max(client.left_sections);
                 client.wrote_in =
                     written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
