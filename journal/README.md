@@ -367,3 +367,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [One deed for each call](1731-one-deed-for-each-call.md)
 - [Ranks get `release` by default](1820-release-for-ranks.md)
 - [A rank's thread that waits makes way](1821-a-wait-makes-way.md)
+- [Hand-overs between ranks](1822-hand-overs-between-ranks.md)
+- [Rounds without barriers](1823-rounds-without-barriers.md)

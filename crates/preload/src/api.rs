@@ -1,5 +1,6 @@
 //! The functions of `include/lockclock.h`, which documents them.
 
+use crate::base::context::{Flag, is_rank};
 use crate::base::errors::{errno, status};
 use libc::{c_char, c_int, c_void};
 use lockclock::Error;
@@ -70,6 +71,10 @@ extern "C" fn lockclock_handles_deaths() {
 /// Not in the header: serves a Rust program's own copy of the runtime.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn lockclock_serve(request: *const u8, length: usize, answer: &mut host::Message) -> bool {
+    static HAS_SERVED: Flag = Flag::new();
+    if is_rank() && !HAS_SERVED.replace(true) {
+        crate::stand_ins::install();
+    }
     // SAFETY: the caller owes us so many bytes.
     host::serve(unsafe { std::slice::from_raw_parts(request, length) }, answer)
 }

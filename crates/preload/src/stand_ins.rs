@@ -77,7 +77,7 @@ static AT_LOAD: extern "C" fn() = {
 
 /// Rebinds all that is loaded, now or later.
 pub fn install() {
-    rebind::install(stand_ins);
+    rebind::install(|| lockclock::interpose::hand_overs::with_stand_ins(stand_ins()));
 }
 
 /// For a rank that is started with this library in front, since its job restarts. Only Python is known to ask libc by its handle.

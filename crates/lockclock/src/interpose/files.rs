@@ -1,37 +1,39 @@
 //! Reads and writes of files and sockets, straight to and from shared memory.
 
+use super::hand_overs::{hear, tell_by};
 use super::{IS_STAGED_BELOW, Messages, Stage, Use, fail};
 use crate::runtime::signalfd::{self, Readiness};
 use crate::{next, runtime, staged};
 use libc::{c_int, c_void, iovec, msghdr, off_t, sockaddr, socklen_t};
 use lockclock_protocol::job::Mode;
 
-staged! {
+staged! { tell_by(fd), () =>
     fn [write](fd: c_int, buffer: *const c_void => Reads(count), count: usize) -> isize;
-    fn [pread, pread64](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, at: off_t) -> isize;
     fn [pwrite, pwrite64](fd: c_int, buffer: *const c_void => Reads(count), count: usize, at: off_t) -> isize;
-
-    fn [readv](fd: c_int, vectors: *const iovec => Scatters(count as usize), count: c_int) -> isize;
     fn [writev](fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int) -> isize;
-    fn [preadv, preadv64](fd: c_int, vectors: *const iovec => Scatters(count as usize), count: c_int, at: off_t) -> isize;
     fn [pwritev, pwritev64](fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int, at: off_t) -> isize;
-    fn [preadv2, preadv64v2](
-        fd: c_int, vectors: *const iovec => Scatters(count as usize), count: c_int, at: off_t, flags: c_int,
-    ) -> isize;
     fn [pwritev2, pwritev64v2](
         fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int, at: off_t, flags: c_int,
     ) -> isize;
-
-    fn [recv](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, flags: c_int) -> isize;
     fn [send](fd: c_int, buffer: *const c_void => Reads(count), count: usize, flags: c_int) -> isize;
+    fn [sendto](
+        fd: c_int, buffer: *const c_void => Reads(count), count: usize, flags: c_int,
+        to: *const sockaddr => Reads(length as usize), length: socklen_t,
+    ) -> isize;
+}
+
+staged! { (), hear() =>
+    fn [pread, pread64](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, at: off_t) -> isize;
+    fn [readv](fd: c_int, vectors: *const iovec => Scatters(count as usize), count: c_int) -> isize;
+    fn [preadv, preadv64](fd: c_int, vectors: *const iovec => Scatters(count as usize), count: c_int, at: off_t) -> isize;
+    fn [preadv2, preadv64v2](
+        fd: c_int, vectors: *const iovec => Scatters(count as usize), count: c_int, at: off_t, flags: c_int,
+    ) -> isize;
+    fn [recv](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, flags: c_int) -> isize;
     fn [recvfrom](
         fd: c_int, buffer: *mut c_void => Fills(count), count: usize, flags: c_int,
         from: *mut sockaddr => Updates(length.as_ref().map_or(0, |&length| length as usize)),
         length: *mut socklen_t => Updates(size_of::<socklen_t>()),
-    ) -> isize;
-    fn [sendto](
-        fd: c_int, buffer: *const c_void => Reads(count), count: usize, flags: c_int,
-        to: *const sockaddr => Reads(length as usize), length: socklen_t,
     ) -> isize;
 }
 
@@ -60,6 +62,7 @@ unsafe extern "C" fn read(fd: c_int, buffer: *mut c_void, count: usize) -> isize
             result = kept.map_or_else(|error| fail(error.raw_os_error()) as isize, |kept| kept as isize);
         }
         stage.finish(result);
+        hear();
         result
     }
 }
@@ -67,6 +70,7 @@ unsafe extern "C" fn read(fd: c_int, buffer: *mut c_void, count: usize) -> isize
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sendmsg(fd: c_int, message: *mut msghdr, flags: c_int) -> isize {
     let real = next!(fn sendmsg(c_int, *mut msghdr, c_int) -> isize);
+    tell_by(fd);
     // SAFETY: the caller owes libc a whole message.
     unsafe { with_private_message(message, false, |message| real(fd, message, flags)) }
 }
@@ -75,7 +79,9 @@ unsafe extern "C" fn sendmsg(fd: c_int, message: *mut msghdr, flags: c_int) -> i
 unsafe extern "C" fn recvmsg(fd: c_int, message: *mut msghdr, flags: c_int) -> isize {
     let real = next!(fn recvmsg(c_int, *mut msghdr, c_int) -> isize);
     // SAFETY: the caller owes libc a whole message.
-    unsafe { with_private_message(message, true, |message| real(fd, message, flags)) }
+    let result = unsafe { with_private_message(message, true, |message| real(fd, message, flags)) };
+    hear();
+    result
 }
 
 unsafe fn with_private_message(

@@ -69,6 +69,6 @@ fn stand_ins() -> StandIns {
 /// To be called before the program is given a region. In the library it does nothing, since that has chosen already.
 pub(crate) fn guard_locks() {
     if runtime::joined() && runtime::welcome().job.mode != Mode::Threads {
-        rebind::install(stand_ins);
+        rebind::install(|| super::hand_overs::with_stand_ins(stand_ins()));
     }
 }

@@ -30,16 +30,21 @@ pub fn order_memory() -> bool {
     runtime::joined() && has_other_ranks() && out_of_turn::is_possible()
 }
 
-fn has_other_ranks() -> bool {
+pub(super) fn has_other_ranks() -> bool {
     !matches!(runtime::welcome().job.mode, Mode::Threads | Mode::Ranks(1))
 }
 
 fn synchronise(call: impl FnOnce() -> Call) {
     if order_memory() {
         out_of_turn::make(&call());
-        if !IS_APART.get() {
-            runtime::pause::catch_up();
-        }
+        catch_up();
+    }
+}
+
+/// Takes a pause that was asked for during a call out of turn.
+pub(super) fn catch_up() {
+    if !IS_APART.get() {
+        runtime::pause::catch_up();
     }
 }
 

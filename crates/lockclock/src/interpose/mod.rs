@@ -5,6 +5,7 @@
 mod exec;
 mod files;
 mod foreign;
+pub mod hand_overs;
 pub mod kernel_locks;
 mod locked_files;
 mod messages;
@@ -44,7 +45,8 @@ macro_rules! next {
     }};
 }
 
-/// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`].
+/// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`]. Two expressions and an arrow may
+/// come first, to be run before and after each call.
 ///
 /// ```text
 /// staged! { fn [read, __read](fd: c_int, buffer: *mut c_void => Fills(count), count: usize) -> isize; }
@@ -52,9 +54,12 @@ macro_rules! next {
 #[macro_export]
 macro_rules! staged {
     ($(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
-        $($($crate::staged!(@one $name $parameters $result);)+)*
+        $($($crate::staged!(@one $name $parameters $result, (), ());)+)*
     };
-    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty) => {
+    ($before:expr, $after:expr => $(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
+        $($($crate::staged!(@one $name $parameters $result, $before, $after);)+)*
+    };
+    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, $before:expr, $after:expr) => {
         #[unsafe(no_mangle)]
         #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
         unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
@@ -66,11 +71,13 @@ macro_rules! staged {
                 if $crate::interpose::IS_STAGED_BELOW.get() {
                     return real($($parameter),*);
                 }
+                let () = $before;
                 let result = real($({
                     $(let $parameter = stage.lend($parameter as *mut u8, $use) as $type;)?
                     $parameter
                 }),*);
                 stage.finish(result as isize);
+                let () = $after;
                 result
             }
         }

@@ -12,6 +12,7 @@ use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::CStr;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
@@ -128,12 +129,7 @@ fn each_file(mut look: &mut dyn FnMut(&dl_phdr_info) -> bool) {
 /// The file must be loaded and relocated.
 unsafe fn rebind(file: &dl_phdr_info, stand_ins: &StandIns) {
     let base = file.dlpi_addr as usize;
-    // SAFETY: the loader says that it has so many.
-    let headers = unsafe { std::slice::from_raw_parts(file.dlpi_phdr, file.dlpi_phnum.into()) };
-    let segments = |kind, flags| {
-        let chosen = headers.iter().filter(move |it| it.p_type == kind && it.p_flags & flags == flags);
-        chosen.map(|it| base + it.p_vaddr as usize..base + (it.p_vaddr + it.p_memsz) as usize)
-    };
+    let segments = |kind, flags| segments(file, kind, flags);
     let Some(dynamic) = segments(libc::PT_DYNAMIC, 0).next() else { return };
     let count = dynamic.len() / size_of::<[usize; 2]>();
     // SAFETY: the segment is loaded, and holds tags and their values.
@@ -143,8 +139,7 @@ unsafe fn rebind(file: &dl_phdr_info, stand_ins: &StandIns) {
     let address = |tag| entry(tag).map(|value| if value < base { base + value } else { value });
     let (Some(symbols), Some(names)) = (address(DT_SYMTAB), address(DT_STRTAB)) else { return };
     let is_own = segments(libc::PT_LOAD, 0).any(|it| it.contains(&(look_up as *const ()).addr()));
-    let sealed = segments(libc::PT_GNU_RELRO, 0).next().unwrap_or_default();
-    let sealed = sealed.start / PAGE_SIZE..sealed.end / PAGE_SIZE;
+    let sealed = sealed_pages(file);
     let tables = [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)].into_iter().filter_map(|(start, bytes)| {
         let (start, count) = (address(start)?, entry(bytes)? / size_of::<Relocation>());
         // SAFETY: the two entries describe a loaded table of relocations.
@@ -173,6 +168,32 @@ unsafe fn rebind(file: &dl_phdr_info, stand_ins: &StandIns) {
             }
         }
     }
+}
+
+/// Replaces a pointer in a table of some loaded file's.
+pub(super) fn replace(slot: &AtomicUsize, value: usize) {
+    let page = slot.as_ptr().addr() / PAGE_SIZE;
+    let mut is_sealed = false;
+    each_file(&mut |file| {
+        is_sealed = sealed_pages(file).contains(&page);
+        !is_sealed
+    });
+    let _alone = REBOUND.lock().expect("never poisoned");
+    store(slot, value, is_sealed);
+}
+
+/// Where a file's segments of one kind lie, if they have all these flags.
+fn segments(file: &dl_phdr_info, kind: u32, flags: u32) -> impl Iterator<Item = Range<usize>> {
+    let base = file.dlpi_addr as usize;
+    // SAFETY: the loader says that it has so many.
+    let headers = unsafe { std::slice::from_raw_parts(file.dlpi_phdr, file.dlpi_phnum.into()) };
+    let chosen = headers.iter().filter(move |it| it.p_type == kind && it.p_flags & flags == flags);
+    chosen.map(move |it| base + it.p_vaddr as usize..base + (it.p_vaddr + it.p_memsz) as usize)
+}
+
+fn sealed_pages(file: &dl_phdr_info) -> Range<usize> {
+    let sealed = segments(file, libc::PT_GNU_RELRO, 0).next().unwrap_or_default();
+    sealed.start / PAGE_SIZE..sealed.end / PAGE_SIZE
 }
 
 /// A page `is_sealed` if the loader has made it read-only.

@@ -80,6 +80,7 @@ unsafe extern "C" fn close(file: c_int) -> c_int {
         return super::fail(libc::EBADF);
     }
     kernel_locks::before_close(file);
+    super::hand_overs::tell();
     // SAFETY: our caller has promised what libc's function asks.
     unsafe { next!(fn close(c_int) -> c_int)(file) }
 }
@@ -93,6 +94,7 @@ unsafe extern "C" fn close_range(first: c_uint, last: c_uint, flags: c_int) -> c
     let kept = (FIRST_PRIVATE..FIRST_PRIVATE + u64::BITS as c_int)
         .filter(|&file| is_runtimes(file) && is_ranks_own());
     kernel_locks::before_closing_range();
+    super::hand_overs::tell();
     let mut next = first;
     for kept in kept.map(c_int::cast_unsigned).filter(|kept| (first..=last).contains(kept)) {
         if next < kept && close(next, kept - 1) != 0 {

@@ -551,12 +551,16 @@ pub(super) fn is_on_handlers_stack(pointer: usize) -> bool {
 
 /// The runtime allocates, and a handler may have interrupted any allocator but [`Heap`] halfway.
 pub(super) fn refuse_unsafe_handler() {
-    if in_handler() && !Heap::is_in_use() {
+    if is_unsafe_handler() {
         let reason = "lockclock: a signal handler used shared memory, and may have interrupted the allocator that \
                       this needs; make lockclock::Heap the program's #[global_allocator]\n";
         let _ = rustix::io::write(io::stderr(), reason.as_bytes());
         at_once(FATAL_STATUS);
     }
+}
+
+pub(super) fn is_unsafe_handler() -> bool {
+    in_handler() && !Heap::is_in_use()
 }
 
 /// Does with a `SIGSEGV` or `SIGBUS` what would have been done without the runtime.

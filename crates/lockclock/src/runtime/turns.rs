@@ -146,6 +146,11 @@ pub(super) fn to_its_end(work: impl FnOnce()) {
     UNSTOPPABLE.fetch_sub(1, SeqCst);
 }
 
+/// Whether any thread is ending the rank, be that the caller.
+pub(super) fn has_ender() -> bool {
+    ENDER.load(SeqCst) != 0
+}
+
 fn is_ending() -> bool {
     ![0, NUMBER.get()].contains(&ENDER.load(SeqCst))
 }

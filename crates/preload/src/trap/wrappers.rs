@@ -11,7 +11,7 @@ use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::*;
 use lockclock::interpose::rebind::StandIn;
-use lockclock::interpose::{fail, in_libc, kernel_locks};
+use lockclock::interpose::{fail, hand_overs, in_libc, kernel_locks};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
@@ -249,9 +249,32 @@ fn by_number(frame @ &[number, a, b, c, d, e, _, f]: &Frame, real: usize) -> Emu
         SYS_fcntl if !LOCKING_COMMANDS.contains(&(b as c_int)) => return staged(),
         SYS_fcntl | SYS_flock => kernel_locks::note_descriptor(a as c_int),
         SYS_semop | SYS_semtimedop | SYS_msgsnd | SYS_msgrcv | SYS_mq_timedsend | SYS_mq_timedreceive => {}
-        _ => return staged(),
+        _ => return hand_over(real, number, arguments, staged),
     }
     meet(real, frame, staged)
+}
+
+/// Has `make`, or else libc's `real` function for any call, make one by which ranks may [hand data over](hand_overs).
+fn hand_over(real: usize, number: i64, arguments: [usize; 6], make: impl FnOnce() -> Emulated) -> Emulated {
+    use crate::base::system_calls::Deed::*;
+    // SAFETY: the program has asked for it.
+    let call = unsafe { SystemCall::new(number, arguments) };
+    match call.deed() {
+        Sleep | Toil | Nothing | Lock | Meet | Wait => return make(),
+        Read { .. } | Receive | Seek | Examine | AwaitEvent => {}
+        Write { .. } => hand_overs::tell_by(arguments[0] as c_int),
+        Copy | Send | Shutdown | Close(_) | Sync | SyncAll | Resize | Open | Date | Alter | Create
+        | Remove | Rename | Signal => hand_overs::tell(),
+    }
+    let result = make().or_else(|| {
+        let [a, b, c, d, e, f] = arguments;
+        // SAFETY: it is `syscall`.
+        let real = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn(i64, ...) -> isize>(real) };
+        // SAFETY: as above.
+        hand_overs::apply().then(|| result_of(unsafe { real(number, a, b, c, d, e, f) }))
+    });
+    hand_overs::hear();
+    result
 }
 
 fn lock_file(frame: &Frame, real: usize) -> Emulated {
@@ -262,6 +285,7 @@ fn lock_file(frame: &Frame, real: usize) -> Emulated {
 fn replace_descriptor(frame: &Frame) -> Emulated {
     if frame[0] as c_int != frame[1] as c_int {
         kernel_locks::before_close(frame[1] as c_int);
+        hand_overs::tell();
     }
     None
 }
@@ -318,9 +342,13 @@ unsafe fn call_libc(function: usize, [a, b, c, d, e, f]: [usize; 6]) -> Result<u
     let result = unsafe {
         std::mem::transmute::<usize, unsafe extern "C" fn(usize, ...) -> c_int>(function)(a, b, c, d, e, f)
     };
+    result_of(result as isize)
+}
+
+fn result_of(result: isize) -> Result<usize, Errno> {
     match result {
         -1 => Err(Errno::from_io_error(&std::io::Error::last_os_error()).expect("libc has set it")),
-        _ => Ok(result as isize as usize),
+        _ => Ok(result as usize),
     }
 }
 

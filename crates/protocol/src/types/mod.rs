@@ -6,6 +6,7 @@ pub mod call;
 pub(crate) mod ids;
 pub mod job;
 pub(crate) mod limits;
+pub(crate) mod news;
 mod node_ids;
 pub(crate) mod shared;
 pub mod view;

@@ -119,6 +119,8 @@ pub struct Worker {
     /// Whether some worker may have left a lock behind: it has died, or has ended while it held a mutex.
     #[getset(get_copy = "pub")]
     has_orphans: bool,
+    /// The count of its [news](crate::types::news) when it last asked for them.
+    news: u32,
     requests: VecDeque<Request>,
 }
 
@@ -143,6 +145,9 @@ impl Worker {
         assert!(self.outcome.is_none(), "a worker makes one call at a time");
         self.deadline_passed = false;
         self.note_call(&call);
+        if let Call::Alive(_) = call {
+            self.news = crate::types::news::count(self.id, memory.image());
+        }
         if !matches!(call, Call::Touch { .. }) {
             self.end_pass(memory);
         }
@@ -249,6 +254,16 @@ impl Worker {
         self.writes.are_any()
             || self.exclusive.has_opened
             || self.copies.iter().any(|page| self.copies.has_changed(page, memory))
+    }
+
+    /// Whether a publication around its open sections could pass anything on.
+    pub fn has_unpublished(&self, memory: &impl Memory) -> bool {
+        // A call in progress may be publishing, and not have finished.
+        self.outcome.is_some()
+            || self.has_written
+            || self.used != Used::None
+            || self.meetings.must_publish
+            || !self.writes.in_section() && self.has_private_stores(memory)
     }
 
     /// How many private copies it has.

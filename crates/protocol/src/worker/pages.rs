@@ -287,9 +287,26 @@ impl Worker {
     }
 
     pub(super) fn refresh_copy(&mut self, page: Page, memory: &mut impl Memory) {
+        let fresh = self.fresh(page, memory);
+        self.copies.refresh(page, &fresh, memory);
+    }
+
+    fn fresh(&self, page: Page, memory: &mut impl Memory) -> PageBytes {
         let mut fresh = memory.image().busy_page(page);
         self.writes.overlay(page, &mut fresh);
-        self.copies.refresh(page, &fresh, memory);
+        fresh
+    }
+
+    /// Whether a [`Call::Alive`](crate::types::call::Call::Alive) could show it anything. The copies of a large section are not compared with
+    /// the image, since that section may be reading a file into them piece by piece.
+    pub fn may_have_news(&self, memory: &mut impl Memory) -> bool {
+        self.news != crate::types::news::count(self.id, memory.image())
+            || self.copies.len() <= self.limits.copies_for_loads
+                && (!self.bypassed().is_empty()
+                    || self
+                        .copies
+                        .iter()
+                        .any(|page| self.copies.twin(page) != Some(&self.fresh(page, memory))))
     }
 
     /// Reads what the next section will compare, so that the lock is not held while a cold cache is filled.

@@ -228,6 +228,14 @@ impl Driver {
         self.worker.has_private_stores(&self.memory)
     }
 
+    pub fn has_unpublished(&self) -> bool {
+        self.worker.has_unpublished(&self.memory)
+    }
+
+    pub fn may_have_news(&mut self) -> bool {
+        self.worker.may_have_news(&mut self.memory)
+    }
+
     pub fn privately_stored(&self) -> PageMap {
         self.worker.privately_stored(&self.memory)
     }

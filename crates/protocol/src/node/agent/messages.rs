@@ -68,6 +68,7 @@ impl Agent {
         for worker in self.clients.select(|client| client.exit.is_none()) {
             if worker != holder && !pages.is_empty() {
                 self.clients.of(worker).held_back.extend(&pages);
+                crate::types::news::announce(worker, &*cx.image);
                 planted::bug!(SeatHidesHeldBackBytes => continue);
                 self.seating.note_stale_pages(worker, &*cx.image);
             }

@@ -113,6 +113,7 @@ impl Agent {
             } else if let Some(worker) = self.pages.accounts.take_outdated() {
                 // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
                 self.seating.note_stale_pages(worker, &*cx.image);
+                crate::types::news::announce(worker, &*cx.image);
                 planted::bug!(BiasHidesStalePages => continue);
                 self.locks.revoke_bias(worker, cx);
             } else {
