@@ -2,8 +2,12 @@
 
 #[path = "ranks/beside_sections.rs"]
 mod beside_sections;
+#[path = "ranks/hand_overs.rs"]
+mod hand_overs;
 #[path = "ranks/loaded_later.rs"]
 mod loaded_later;
+#[path = "ranks/many_locks.rs"]
+mod many_locks;
 #[path = "ranks/unwatched.rs"]
 mod unwatched;
 #[path = "ranks/waiting_threads.rs"]
@@ -115,9 +119,6 @@ cases! {
     }
     neighbours {
         never_disturb_each_other [40000] on 8, 64;
-    }
-    sleeper {
-        catches_up_with_one_record [1001] on 4, 4;
     }
     conditions {
         carry_a_queue on 3, 8;

@@ -1,6 +1,5 @@
 /* A rank's threads that wait in a region, end there, or meet each other's sections. */
 #include "check.h"
-#include <fcntl.h>
 #include <semaphore.h>
 
 enum { MOST_RANKS = 4, ROUNDS = 20, POINTS = 4096 };
@@ -161,6 +160,20 @@ static void a_thread_waits_while_the_first_is_long_at_work(void) {
     join(waiter);
 }
 
+static void *log_until_told(void *unused) {
+    while (access("told", F_OK)) fclose(fopen("/dev/null", "r")), usleep(size);
+    return unused;
+}
+
+static void a_wait_that_makes_way_outlasts_a_restart(void) {
+    set_up();
+    pthread_t logger = start(log_until_told, NULL);
+    fputs("ready\n", stderr);
+    if (rank == 0) await_post(NULL);
+    join(logger);
+    if (rank == 1) OK(sem_post(&boxes[0]->has_come));
+}
+
 static void set_up_first(int type, int robustness) {
     pthread_mutexattr_t attributes;
     set_up();
@@ -239,4 +252,4 @@ static void a_thread_that_waits_can_be_cancelled(void) {
 MAIN(CASE(a_buffer_that_has_changed_its_lock_can_be_cleared), CASE(an_inner_mutex_passes_on_what_was_stored_during_anothers_section),
      CASE(two_threads_wait_for_halos_while_the_first_sends_its_own), CASE(a_thread_serves_another_rank_while_the_first_is_at_a_barrier),
      CASE(a_thread_waits_while_the_first_is_long_at_work), CASE(only_its_own_thread_unlocks_a_mutex_that_knows_its_holder),
-     CASE(a_thread_may_end_with_a_robust_mutex), CASE(a_thread_that_waits_can_be_cancelled))
+     CASE(a_thread_may_end_with_a_robust_mutex), CASE(a_thread_that_waits_can_be_cancelled), CASE(a_wait_that_makes_way_outlasts_a_restart))

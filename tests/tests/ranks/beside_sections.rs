@@ -46,13 +46,15 @@ fn it_is_given_up_while_another_thread_waits_for_a_signal_a_mutex_or_held_back_b
 
 #[test]
 fn a_second_thread_that_does_little_else_stands_still_for_a_checkpoint_and_comes_back() {
+    outlasts_a_restart("beside_sections", "beside_checkpoints");
+}
+
+/// Kills a node of two ranks that are ready and have been in a checkpoint, and then tells them to go on.
+pub(super) fn outlasts_a_restart(program: &str, case: &str) {
     let sandbox = Sandbox::new();
-    sandbox.compile_ranks("tests/programs/ranks/beside_sections.c");
+    sandbox.compile_ranks(&format!("tests/programs/ranks/{program}.c"));
     let options = "--ranks 2 --on-failure restart --failure-timeout 1h --checkpoint-every 100ms";
-    let job = sandbox.start(&format!(
-        "run --name {} {options} -- ./beside_sections beside_checkpoints",
-        sandbox.job_name()
-    ));
+    let job = sandbox.start(&format!("run --name {} {options} -- ./{program} {case}", sandbox.job_name()));
     job.eventually("both threads", || (job.stderr().matches("ready").count() == 2).then_some(()));
     let checkpoints = || sandbox.status()?["restart"]["checkpoints"].as_u64();
     let before = eventually("the status", checkpoints);

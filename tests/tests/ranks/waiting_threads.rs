@@ -86,3 +86,13 @@ fn one_that_ends_with_another_is_named() {
 fn a_thread_that_waits_can_be_cancelled() {
     passes_under(&MODES[1..3], "a_thread_that_waits_can_be_cancelled", 2);
 }
+
+#[test]
+fn a_wait_that_makes_way_outlasts_a_restart() {
+    for pause in [100, 500_000] {
+        super::beside_sections::outlasts_a_restart(
+            "waiting_threads",
+            &format!("a_wait_that_makes_way_outlasts_a_restart {pause}"),
+        );
+    }
+}

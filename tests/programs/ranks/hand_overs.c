@@ -1,0 +1,115 @@
+/* Two ranks hand a region's data over by other means than the job's. */
+#include "check.h"
+#include <dirent.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <signal.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+
+static int ends[2];
+static FILE *stream;
+static pid_t *processes;
+static sigset_t user_signal;
+
+static void by_write(void) {
+    char byte = 0;
+    EQUAL(rank ? read(ends[0], &byte, 1) : write(ends[0], &byte, 1), 1);
+}
+
+static void by_syscall(void) {
+    char byte = 0;
+    EQUAL(syscall(rank ? SYS_read : SYS_write, ends[0], &byte, 1), 1);
+}
+
+static void by_a_stream(void) {
+    int number;
+    if (rank) EQUAL(fscanf(stream, "%d", &number), 1);
+    else CHECK(fprintf(stream, "%d\n", ranks) > 0);
+}
+
+static void by_a_hang_up(void) {
+    if (rank) EQUAL(poll(&(struct pollfd){ends[0]}, 1, -1), 1);
+    else OK(fclose(stream));
+}
+
+static void by_a_datagram(void) {
+    struct sockaddr_un name = {AF_UNIX, "socket"};
+    char byte = 0;
+    EQUAL(rank ? recv(ends[1], &byte, 1, 0) : sendto(ends[1], &byte, 1, 0, (void *)&name, sizeof name), 1);
+}
+
+static void by_a_signal(void) {
+    int number;
+    OK(rank ? sigwait(&user_signal, &number) : kill(processes[1], SIGWINCH));
+}
+
+static void by_a_new_file(void) {
+    if (rank) while (access("new", F_OK)) usleep(1000);
+    else CHECK(fopen("new", "w"));
+}
+
+static void by_its_length(void) {
+    struct stat about = {0};
+    if (rank) while (OK(stat("new", &about)), !about.st_size) usleep(1000);
+    else OK(truncate("new", 1));
+}
+
+static void by_a_removal(void) {
+    if (rank) for (int file; (file = open("new", O_RDONLY)) >= 0; usleep(1000)) close(file);
+    else OK(rename("new", "old"));
+    if (rank) EQUAL(errno, ENOENT);
+}
+
+static void *hand_over(void *unused) {
+    void (*ways[])(void) = {by_write, by_syscall, by_a_stream, by_a_hang_up, by_a_datagram, by_a_signal, by_a_new_file, by_its_length, by_a_removal};
+    pthread_mutex_t *mutexes = region("mutexes", 2 * sizeof *mutexes);
+    volatile long *words = region("words", 4 * PAGE), *locked = words + PAGE / 4;
+    for (long way = 0; way < (long)(sizeof ways / sizeof *ways); way++) {
+        BARRIER();
+        EQUAL(*words, way), EQUAL(*locked, way);
+        BARRIER();
+        /* The reader is left with a private copy of that page. */
+        OK(pthread_mutex_lock(&mutexes[rank])), locked[rank]++, OK(pthread_mutex_unlock(&mutexes[rank]));
+        if (rank == 0) ++*words;
+        ways[way]();
+        EQUAL(*words, way + 1), EQUAL(*locked, way + 1);
+    }
+    return unused;
+}
+
+/* With a size, a second thread does it. */
+static void by_pipes_sockets_signals_and_files(void) {
+    struct sockaddr_un name = {AF_UNIX, "socket"};
+    processes = region("processes", 2 * sizeof *processes);
+    processes[rank] = getpid();
+    sigaddset(&user_signal, SIGWINCH), OK(sigprocmask(SIG_BLOCK, &user_signal, NULL));
+    mkfifo("pipe", 0600);
+    CHECK((ends[0] = open("pipe", rank ? O_RDONLY : O_WRONLY)) >= 0);
+    CHECK(stream = fdopen(ends[0], rank ? "r" : "w"));
+    setlinebuf(stream);
+    CHECK((ends[1] = socket(AF_UNIX, SOCK_DGRAM, 0)) >= 0);
+    if (rank) OK(bind(ends[1], (void *)&name, sizeof name));
+    pthread_t thread;
+    if (size) OK(pthread_create(&thread, NULL, hand_over, NULL)), OK(pthread_join(thread, NULL));
+    else hand_over(NULL);
+}
+
+static void a_log_saves_no_part_of_a_section(void) {
+    struct { pthread_mutex_t mutex; long half; } *shared = region("shared", sizeof *shared);
+    if (rank == 0) {
+        OK(pthread_mutex_lock(&shared->mutex));
+        shared->half = 1;
+        FILE *log = fopen("log", "w");
+        CHECK(log), fputs("halfway\n", log), OK(fclose(log));
+        return;
+    }
+    while (access("log", F_OK)) usleep(1000);
+    OK(pthread_mutex_lock(&shared->mutex));
+    EQUAL(shared->half, 0);
+    OK(pthread_mutex_unlock(&shared->mutex));
+}
+
+MAIN(CASE(by_pipes_sockets_signals_and_files), CASE(a_log_saves_no_part_of_a_section))

@@ -1,0 +1,38 @@
+//! Under `release`, ranks may hand a region's data over by a pipe, a socket, a signal or a file.
+
+use super::{MECHANISMS, run};
+use lockclock_tests::Sandbox;
+
+const JOB: &str = "--ranks 2 --consistency release --failure-timeout 1h";
+const MODES: [&str; 4] =
+    ["--on-failure stop", "--on-failure continue", "--workers-per-node 2", "--on-failure restart"];
+
+fn passes_under(modes: &[&str], case: &str) {
+    for (mode, mechanism) in modes.iter().zip(MECHANISMS.iter().cycle()) {
+        assert_eq!(
+            run("hand_overs", case, &format!("{JOB} {mode}"), mechanism).success(),
+            "ok\nok\n",
+            "{mode}"
+        );
+    }
+}
+
+#[test]
+fn in_any_thread() {
+    passes_under(&MODES, "by_pipes_sockets_signals_and_files");
+    passes_under(&MODES[..3], "by_pipes_sockets_signals_and_files 1");
+}
+
+#[test]
+fn in_rust() {
+    for mode in MODES {
+        let sandbox = Sandbox::new();
+        sandbox.install("examples/by_file");
+        assert_eq!(sandbox.run(&format!("run {JOB} {mode} -- ./by_file")).success(), "20\n20\n", "{mode}");
+    }
+}
+
+#[test]
+fn a_log_saves_no_part_of_a_section() {
+    passes_under(&MODES, "a_log_saves_no_part_of_a_section");
+}
