@@ -62,6 +62,39 @@ static void member_of_a_new_team_never_came(void) {
     CHECK(finish(survivor) == (void *)EOWNERDEAD);
 }
 
+static void member_never_came_while_main_polls(void) {
+    static pthread_cond_t never = PTHREAD_COND_INITIALIZER;
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t survivor = start(meet, NULL);
+    start(die, NULL);
+    pthread_mutex_lock(&mutex);
+    while (sem_trywait(&done)) {
+        struct timespec deadline = after_ms(CLOCK_REALTIME, 400);
+        pthread_cond_timedwait(&never, &mutex, &deadline);
+    }
+    CHECK(finish(survivor) == (void *)EOWNERDEAD);
+}
+
+static void *end_holding(void *unused) { return pthread_mutex_lock(&mutex), unused; }
+
+static void *repair_and_die(void *unlocks) {
+    CHECK(pthread_mutex_lock(&mutex) == EOWNERDEAD && !pthread_mutex_consistent(&mutex));
+    if (unlocks) pthread_mutex_unlock(&mutex);
+    return die(NULL);
+}
+
+static void lost_repair(void) {
+    pthread_mutexattr_t robust;
+    pthread_mutexattr_init(&robust), pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+    pthread_mutex_init(&mutex, &robust);
+    for (int round = 0; round < 2; round++) {
+        finish(start(end_holding, NULL));
+        pthread_join(start(repair_and_die, NULL), NULL);
+        pthread_join(start(repair_and_die, &mutex), NULL);
+    }
+    CHECK(!pthread_mutex_lock(&mutex));
+}
+
 static void *meet_twice(void *unused) { return meet(unused) ?: meet(unused); }
 
 static void member_keeps_watch(void) {
@@ -154,6 +187,25 @@ static void registered_twice(void (*end)(int)) {
     end(1);
 }
 
+static void ring(int signal) { sem_post(&done); }
+static void *wind_up_and_die(void *unused) { return signal(SIGALRM, ring), alarm(1), die(unused); }
+
+static void *listen_for_alarm(void *mask) {
+    pthread_sigmask(SIG_UNBLOCK, mask, NULL);
+    signal(SIGALRM, ring), alarm(1);
+    while (sem_wait(&done)) {}
+    return NULL;
+}
+
+/* The second is for a thread, since `main` has blocked it. */
+static void alarms(void) {
+    pthread_join(start(wind_up_and_die, NULL), NULL);
+    while (sem_wait(&done)) {}
+    sigset_t mask;
+    sigemptyset(&mask), sigaddset(&mask, SIGALRM), pthread_sigmask(SIG_BLOCK, &mask, NULL);
+    finish(start(listen_for_alarm, &mask));
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 2);
     handle_deaths();
@@ -168,6 +220,7 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "half-synced")) half_synced();
     if (!strcmp(arguments[1], "exit")) registered_twice(exit);
     if (!strcmp(arguments[1], "quick-exit")) registered_twice(quick_exit);
+    if (!strcmp(arguments[1], "alarm")) alarms();
     if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);
     return 0;
 }

@@ -149,6 +149,16 @@ fn a_barrier_gives_up_on_a_dead_member_that_never_came_however_main_waits() {
 }
 
 #[test]
+fn short_timed_waits_do_not_keep_a_barrier_waiting_for_the_dead() {
+    outlives_a_death("never-came-polled");
+}
+
+#[test]
+fn a_robust_mutexs_repair_is_discarded_with_its_section() {
+    outlives_a_death("lost-repair");
+}
+
+#[test]
 fn a_barrier_that_main_has_used_earlier_misses_a_dead_member_of_its_next_team() {
     outlives_a_death("new-team");
 }
@@ -165,8 +175,13 @@ fn an_exit_handler_is_discarded_with_its_section() {
 }
 
 #[test]
+fn an_alarm_outlives_the_thread_that_has_set_it() {
+    outlives_a_death("alarm");
+}
+
+#[test]
 fn a_timed_lock_behind_a_writer_ends_while_a_machine_is_paused() {
-    for (options, manner) in [("", "writes"), ("", "reads")] {
+    for (options, manner) in [("", "writes"), ("", "reads"), ("--on-failure continue", "reads")] {
         let Program { sandbox, name } = Program::with_flags("timed_behind_writer.c", &["-Wl,-z,now"]);
         let options = format!("--nodes 3 --name {} --failure-timeout 1h {options}", sandbox.job_name());
         let job = sandbox.start(&format!("run {options} -- ./{name} {manner}"));

@@ -11,7 +11,7 @@
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, MAIN, Solo, in_program, is_posix, me};
 use crate::base::patience::Patience;
-use crate::base::{stack, stop};
+use crate::base::{single_thread, stack, stop};
 use crate::restart::owners::kind_of;
 use crate::synchronisation::{self, synchronise_until};
 use libc::c_int;
@@ -110,7 +110,10 @@ pub fn note_held() {
         // A mark is saved with the list, though the section around that is discarded.
         set_with(lock, move || {
             Some(match kind {
-                _ if is_robust => State::OwnerDead,
+                _ if is_robust => {
+                    set_repaired(lock, false);
+                    State::OwnerDead
+                }
                 Some(Kind::Mutex) if is_barred => State::Barred(Some(mark(lock, &BLANK_WORDS))),
                 Some(Kind::Writer) if is_barred => State::Barred(Some(mark(lock, &[MARK_OF_RWLOCK]))),
                 Some(Kind::Small) if is_barred => State::Barred(None),
@@ -123,6 +126,17 @@ pub fn note_held() {
     call(Call::PublishAroundSections);
     call(Call::Ask(Question::Orphan));
     unlocked.into_iter().for_each(|lock| call(Call::Unlock(lock)));
+}
+
+/// A robust mutex's second word says whether it has been made consistent since it was listed. So that is part of the repair's section.
+fn is_repaired(lock: LockId) -> bool {
+    // SAFETY: as in `is_robust`.
+    unsafe { word_of(lock, 0).cast::<u32>().add(1).read_volatile() != 0 }
+}
+
+fn set_repaired(lock: LockId, is_repaired: bool) {
+    // SAFETY: as in `is_robust`.
+    unsafe { word_of(lock, 0).cast::<u32>().add(1).write_volatile(is_repaired.into()) }
 }
 
 fn word_of(LockId(address): LockId, index: usize) -> *mut u64 {
@@ -281,6 +295,7 @@ pub fn after_lock(lock: LockId) -> Result<(), c_int> {
         Some(State::Locked(_) | State::Barred(_)) => set(lock, None),
         // The memory has been used again, for a mutex that was set up by assignment.
         Some(_) if !is_robust(lock) => set(lock, None),
+        Some(State::OwnerDead) if is_repaired(lock) => set(lock, None),
         Some(State::OwnerDead) => return Err(libc::EOWNERDEAD),
         Some(State::Unrecoverable) => return Err(libc::ENOTRECOVERABLE),
     }
@@ -290,7 +305,7 @@ pub fn after_lock(lock: LockId) -> Result<(), c_int> {
 /// Its holder is about to unlock this mutex.
 pub fn before_unlock(lock: LockId) {
     note_kind(lock, None);
-    if state_of(lock) == Some(State::OwnerDead) && runtime::inspect(move |worker| worker.holds(lock)) {
+    if holds_unrepaired(lock) {
         set(lock, Some(State::Unrecoverable));
     }
 }
@@ -301,5 +316,13 @@ pub fn make_consistent(lock: LockId) -> c_int {
     if !ACTIVE.get() && unsafe { has_robust_kind(lock) && barred::lift(lock, ROBUST) } {
         return 0;
     }
-    if state_of(lock) == Some(State::OwnerDead) && revive(lock) { 0 } else { libc::EINVAL }
+    if holds_unrepaired(lock) {
+        set_repaired(lock, true);
+        return 0;
+    }
+    libc::EINVAL
+}
+
+fn holds_unrepaired(lock: LockId) -> bool {
+    state_of(lock) == Some(State::OwnerDead) && single_thread::holds(lock) && !is_repaired(lock)
 }

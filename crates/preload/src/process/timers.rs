@@ -1,7 +1,8 @@
 //! `alarm`, `setitimer` and the timers of `timer_create`, which any thread may read, change or call off.
 //!
 //! A timer runs in the process of the thread that has set or made it, and its signal goes to that thread. The program has one
-//! real-time interval timer, so whoever sets that first takes it from the thread that had it.
+//! real-time interval timer, so whoever sets that first takes it from the thread that had it. If the job outlives its threads, that stays with `main`,
+//! unless `main` has blocked its signal.
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, MAIN, ProcessWide, is_alone, me};
@@ -9,7 +10,7 @@ use crate::base::dispositions::Disposition;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, descriptors};
-use crate::trap::{forward, processor_timers, strays};
+use crate::trap::{delivery, forward, processor_timers, strays};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
@@ -58,6 +59,9 @@ pub fn emulate(call: SystemCall) -> Emulated {
         _ if is_alone() => None,
         SYS_setitimer | SYS_getitimer if is_processors && me() != MAIN => forward::make_in(MAIN, call),
         SYS_alarm | SYS_setitimer if (is_real || call.number == SYS_alarm) && !is_keeper() => {
+            if stays_with_main() {
+                return set_in_main(call);
+            }
             take_over();
             None
         }
@@ -103,11 +107,25 @@ fn receive(times: Times) {
     swap(times);
 }
 
+/// A signal that `main` has blocked would reach another thread only late.
+fn stays_with_main() -> bool {
+    let is_willing = |()| is_keeper() && delivery::accepts(libc::SIGALRM);
+    lockclock::runtime::welcome().job.outlives_workers()
+        && remote::try_ask(MAIN, is_willing, ()) == Some(true)
+}
+
+fn set_in_main(call: SystemCall) -> Emulated {
+    strays::expect(libc::SIGALRM);
+    // `main` may not have followed this thread's choice of a handler yet.
+    remote::try_ask(MAIN, |disposition: Disposition| disposition.adopt(), Disposition::of(libc::SIGALRM));
+    crate::synchronisation::publish_in_passing();
+    forward::make_in(MAIN, call)
+}
+
 /// Moves the interval timer here, as it stands.
 fn take_over() {
     strays::expect(libc::SIGALRM);
     KEEPER.with(|keeper| {
-        // A thread that has died has taken its timer with it.
         let times = remote::try_ask(std::mem::replace(keeper, me()), give_up, ());
         receive(times.unwrap_or_default());
     });

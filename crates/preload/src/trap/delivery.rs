@@ -184,7 +184,7 @@ fn make_pending((sent, disposition): (Sent, Disposition)) -> bool {
 }
 
 /// Whether the program's thread in this process would take a signal now. If it has ended, it would not.
-pub(super) fn accepts(signal: c_int) -> bool {
+pub fn accepts(signal: c_int) -> bool {
     look_again_for(Signals(0).with(signal));
     awaits(signal) || is_unblocked(signal)
 }

@@ -107,6 +107,7 @@ pub struct Worker {
     outcome: Option<Outcome>,
     /// The step whose request is outstanding.
     awaited: Option<Step>,
+    has_deadline: bool,
     deadline_passed: bool,
     /// The byte that a [handler](handlers) needs, while the node is being asked to adjourn that step.
     adjourns_for: Option<Address>,
@@ -156,6 +157,11 @@ impl Worker {
     /// Learns that several threads are this one worker.
     pub fn expect_bystanders(&mut self) {
         self.has_bystanders = true;
+    }
+
+    /// Says whether the next call has a deadline.
+    pub fn expect_deadline(&mut self, has_one: bool) {
+        self.has_deadline = has_one;
     }
 
     /// Learns that stores are ordered.

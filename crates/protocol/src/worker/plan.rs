@@ -189,11 +189,11 @@ impl Worker {
     }
 
     /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns. A page that
-    /// was still open then would have to be looked at again, at the acquire and at the unlock.
+    /// was still open then would have to be looked at again, at the acquire and at the unlock. But no publication heeds a deadline.
     fn plan_lock(&mut self, lock: LockId) {
         let publishes = self.consistency == Consistency::Release || self.publishing.contains(&lock);
         self.plan_comparison();
-        if publishes && !self.writes.in_section() {
+        if publishes && !self.writes.in_section() && !self.has_deadline {
             self.steps.extend([Step::Close, Step::Publish(Some(lock))]);
         }
         planted::bug!(TeamNotPublished => self.meetings.must_publish = false);

@@ -476,6 +476,7 @@ impl Driver {
             self.worker.expect_bystanders();
         }
         self.worker.set_exempt(inside::is_store_exempt() && matches!(call, Call::Touch { .. }));
+        self.worker.expect_deadline(deadline.is_some());
         self.worker.begin(call, &mut self.memory);
     }
 
