@@ -18,10 +18,12 @@ A thread's initialiser is cut only when it must be. We first saved it at once, a
 may be waiting for another: at a lock, a wait, an RPC, most system calls, a wait for held-back bytes, or 64 ms of computing. An atomic is not put off in that way, since each change would then cost a hand-over.
 
 Three kinds of an initialiser's writes cut nothing: those to the thread's own stack, to the runtime's records, and of a plugin's constructors to its own globals. An initialiser is itself no section of the program's.
+Nor does an atomic in one of the last 256 blocks that the section has allocated. Without that, the reference count of any C++ exception cut its section.
 
 ## What it costs
 
 Two questions to the registry for each such section, and nothing elsewhere. A job that used to outlive a death between a harmless atomic and its unlock, as after the copy of a `shared_ptr`, now stops with the reason.
+We considered sparing words that are also changed outside sections. But a list may be filled unlocked and guarded later, and a reference count that falls while its pointer is put back leaves that dangling.
 
 The registry's flag took the place of a `bool`, and has the same first two encodings.
 

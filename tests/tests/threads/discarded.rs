@@ -73,6 +73,13 @@ fn it_is_saved_before_its_thread_waits_for_another_caller() {
 }
 
 #[test]
+fn the_counts_of_a_sections_own_exceptions_and_pointers_do_not_cut_it() {
+    if lockclock_tests::installed(&["c++"]) {
+        assert_eq!(Program::new("own_counts.cpp").run(OUTLIVED, "").success(), "0\n");
+    }
+}
+
+#[test]
 fn one_in_which_its_thread_dies_is_run_by_the_next() {
     for kind in ["once", "dlopen"] {
         assert_eq!(registers(&format!("{kind} idles dies-within")).success(), "0 1\n", "{kind}");

@@ -69,7 +69,7 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
         true => Effect::Changed,
     };
     if effect == Effect::Changed {
-        cuts::before_saving();
+        cuts::before_saving_word(word.address());
     }
     let is_unshown = effect == Effect::Changed && must_hold();
     if is_in_run && is_unshown {

@@ -12,8 +12,8 @@ use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 /// The locks under which this worker's initialisers are running, each after a number for its thread. Their sections are not the program's.
 pub static INITIALISERS: ProcessWide<Vec<(usize, LockId)>> = ProcessWide::new(Vec::new());
@@ -25,6 +25,10 @@ static HAS_HEIR: Flag = Flag::new();
 /// The ticks and publications since there has been one. After so many, its thread counts as waiting.
 static DELAYS: AtomicU32 = AtomicU32::new(0);
 const MOST_DELAYS: u32 = 16;
+
+/// The starts and ends of the latest blocks that this thread has allocated, and how many it has since a section last began or ended.
+static NEW_BLOCKS: [[AtomicUsize; 2]; 256] = [const { [const { AtomicUsize::new(0) }; 2] }; _];
+static ALLOCATIONS: AtomicUsize = AtomicUsize::new(0);
 
 /// The innermost of the program's sections that the caller has begun before it took `inner`, if its death would discard that.
 fn section_around(inner: Option<LockId>) -> Option<LockId> {
@@ -54,6 +58,26 @@ fn call(call: Call) {
 /// To be called before a lock of the runtime's saves something that the program has written.
 pub fn before_saving() {
     section_around(None).map(Call::Cut).into_iter().for_each(call);
+}
+
+/// To be told of each block that the heap deals.
+pub fn note_allocation(block: Range<usize>) {
+    let count = ALLOCATIONS.load(Relaxed);
+    let [start, end] = &NEW_BLOCKS[count % NEW_BLOCKS.len()];
+    start.store(block.start, Relaxed);
+    end.store(block.end, Relaxed);
+    ALLOCATIONS.store(count + 1, Relaxed);
+}
+
+/// To be called before a thread saves the change of an atomic word. A block that its section has allocated, as an exception is, could not be
+/// reached once that was discarded.
+pub fn before_saving_word(word: usize) {
+    let has_word = |[start, end]: &[AtomicUsize; 2]| (start.load(Relaxed)..end.load(Relaxed)).contains(&word);
+    if runtime::welcome().job.outlives(me())
+        && !NEW_BLOCKS.iter().take(ALLOCATIONS.load(Relaxed)).any(has_word)
+    {
+        before_saving();
+    }
 }
 
 /// Saves and publishes what an initialiser has written under this lock, or leaves that to the section around it. No section of the
@@ -98,6 +122,15 @@ pub fn before_waiting() {
 
 /// To be told of each call that the program's synchronisation makes.
 pub fn before(call: &Call) {
+    if let Call::Lock(lock)
+    | Call::TryLock(lock)
+    | Call::Unlock(lock)
+    | Call::UnlockOwn(lock)
+    | Call::Wait { lock, .. } = *call
+        && commons::is_programs(lock)
+    {
+        ALLOCATIONS.store(0, Relaxed);
+    }
     if HAS_HEIR.get()
         && let Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::Wait { lock, .. } = *call
     {
