@@ -15,6 +15,12 @@ def rows(path):
     return [line.split() for line in path.read_text().split("\n")[:-1]]
 
 
+def ends_at_a_ticket(folder: Path, worker: int) -> bool:
+    """A signal's handler may have run since."""
+    kinds = [kind for kind, *_ in rows(folder / f"{worker}.record") if kind != "G"]
+    return kinds[-1] in ("t", "T")
+
+
 class Chores:
     def __init__(self, folder, finished=True):
         self.folder, self.finished, self.violations = Path(folder), finished, []

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from chores import Chores
+from chores import Chores, ends_at_a_ticket
 from history import History, load
 from machines import Violation
 
@@ -25,6 +25,7 @@ class Client:
     aimed: float  # the share of faults that wait for a worker to be in a section
     input_lines: int = 0  # numbered lines, in a file that is the first machine's standard input
     decoy: bool = False  # the other machines have another file of that length, and not an empty input
+    may_be_cut: Callable = lambda _folder, _worker: False  # whether its record ends by an atomic within a section
 
 
 def write_input(path, lines, first=0):
@@ -138,7 +139,7 @@ def relay(**settings):
 
 
 def chores(**settings):
-    return Client("chores", partial(named_arguments, settings), judge_chores, aimed=0)
+    return Client("chores", partial(named_arguments, settings), judge_chores, aimed=0, may_be_cut=ends_at_a_ticket)
 
 
 def folios(**settings):

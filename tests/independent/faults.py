@@ -66,6 +66,10 @@ class Scenario:
     counter: str = None  # one of the job's own, which must have risen for the run to prove anything
 
 
+class CutSectionError(Exception):
+    """The job has stopped as it must, since a worker died between an atomic and the unlock of its section."""
+
+
 class Job:
     """Two machines are spared all long faults, since a machine that rejoins runs no workers."""
 
@@ -110,7 +114,16 @@ class Job:
 
     def expect_running(self):
         if not all(machine.running() for machine in self.spared):
+            self.allow_for_cut_section()
             raise Violation("the job ended, though it had enough copies for the faults")
+
+    def allow_for_cut_section(self):
+        """The record of the thread that is named must bear that out."""
+        said = "".join(machine.log.read_text() for machine in self.spared)
+        named = re.search(r"thread (\d+) .* cannot be discarded", said)
+        statuses = {machine.launcher.returncode for machine in self.spared if not machine.running()}
+        if named and statuses == {STOPPED} and self.scenario.client.may_be_cut(self.folder, int(named[1]) - 1):
+            raise CutSectionError
 
     def nodes(self):
         """All nodes, if the job can afford to lose a machine."""
@@ -352,6 +365,7 @@ class Job:
         if set(statuses) <= {0, STOPPED} and any(statuses) and self.lost_a_page():
             self.tally["stopped_for_a_lost_page"] += 1
         elif any(statuses):
+            self.allow_for_cut_section()
             raise Violation(f"the launchers exited with {statuses}")
 
     def lost_a_page(self):
@@ -360,7 +374,7 @@ class Job:
         return (self.folder / "0.rash").exists() and not self.scenario.harmless and "lost" in said
 
     def judge(self):
-        if self.scenario.fatal:
+        if self.scenario.fatal or self.tally["stopped_for_a_cut_section"]:
             return self.scenario.client.judge(self.folder, finished=False) + self.tally
         figures = self.scenario.client.judge(self.folder)
         if self.scenario.harmless and figures["workers_ended_early"]:
@@ -374,5 +388,9 @@ def run(scenario, folder, build, isolated):
     """Returns the figures of a good run, and raises Violation for any other."""
     with cluster(scenario.machines, folder, isolated) as machines:
         job = Job(scenario, machines, folder, build)
-        job.run(isolated)
+        try:
+            job.run(isolated)
+        except CutSectionError:
+            wait_until("the job ends", lambda: not any(machine.running() for machine in job.spared))
+            job.tally["stopped_for_a_cut_section"] += 1
     return job.judge()

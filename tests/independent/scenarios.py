@@ -227,6 +227,8 @@ PAIRED = {**LIGHT, "per_node": 2}
 SHORT += [
     Scenario("short-relay", 7, ("stall", "kill"), client=relay(team=2, gap=4), **PAIRED),
     Scenario("short-chores", 8, ("kill-worker", "kill"), client=chores(), threads=True, **PAIRED),
+    # With no ticket no section is cut, so this one must finish.
+    Scenario("short-chores-uncut", 8, ("kill-worker", "kill"), client=chores(only="ewpsmc"), threads=True, **PAIRED),
     Scenario("short-crew", 9, ("stall", CALM), client=crew(), threads=True, on_failure="stop", fatal="kill", **PAIRED),
     Scenario("short-sweeps", 12, ("loss",), client=sweeps(), on_failure="stop", options=AHEAD, **PAIRED),
     Scenario("short-ahead", 10, ("stall",), on_failure="stop", options=AHEAD, fatal="cut", **PAIRED),

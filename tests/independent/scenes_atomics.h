@@ -74,12 +74,11 @@ SCENE(atomic_outlives_its_machine) {
     EXPECT(ADD(&s->word[0], 0), 1), expect_bulk(s->bulk, 20 * PAGE, 7);
 }
 
-/* The atomic's own change is saved, and the unlocked write published. The section's other writes die with it. */
+/* The atomic's own change is saved, and the section's other writes are not. So the job must stop before anybody has the lock. */
 SCENE(atomic_in_a_dead_section) {
     if (role == 1) s->word[2] = 1, lock(A), s->word[1] = 1, ADD(&s->word[0], 1), s->word[3] = 1;
     bury_the_writer(role);
-    if (role == 0) EXPECT(ADD(&s->word[0], 0), 1), EXPECT(s->word[2], 1);
-    if (role == 0) UNDER(A, EXPECT(s->word[1], 0), EXPECT(s->word[3], 0));
+    if (role == 0) UNDER(A, tell("granted"));
 }
 
 SCENE(dies_just_after_a_failed_swap) {
