@@ -260,8 +260,10 @@ impl<'a> Head<'a> {
             }
             return Ok(false);
         }
-        // Emulated machines write their errors themselves, before the job can end.
-        let is_awaited = |it: &&u16| (is_remote || self.parents.contains(it)) && self.open.contains(it);
+        // Emulated machines write their errors themselves, before the job can end. After a last checkpoint all write to their folders.
+        let is_awaited = |it: &&u16| {
+            (is_remote || self.is_adjourning || self.parents.contains(it)) && self.open.contains(it)
+        };
         let Some(&awaited) = self.members.iter().find(is_awaited) else {
             return Ok(quiet > CLOSING_PATIENCE);
         };
