@@ -65,8 +65,12 @@ class Chores:
         if self.finished and len(saved - set(given)) > len(self.lines["e"]) - len(saved):
             self.refuse("atomics", "an exchange is lost", saved - set(given))
 
-    def pairs_in(self, name):
-        lines = rows(next(self.folder.rglob(name)))
+    def pairs_in(self, name, dead: frozenset[int] = frozenset()):
+        """Each of the `dead` may once have begun a line with its number, and never ended it."""
+        lines, unused = rows(next(self.folder.rglob(name))), set(map(str, dead))
+        for line in lines:
+            while len(line) not in (0, 2) and line[0] in unused:
+                unused.remove(line.pop(0))
         whole = [len(line) == 2 and "".join(line).isdigit() for line in lines]
         self.refuse("files", f"a line of {name} is torn", [line for line, good in zip(lines, whole) if not good])
         return [(int(line[0]), int(line[1])) for line, good in zip(lines, whole) if good]
@@ -78,7 +82,8 @@ class Chores:
 
     def prints(self):
         """A dead holder's output is not undone, so only the lines of saved sections are in order."""
-        printed, saved = self.pairs_in("printed"), set(self.lines["P"])
+        dead = frozenset(int(path.stem) for path in self.folder.rglob("*.record")) - self.survivors
+        printed, saved = self.pairs_in("printed", dead), set(self.lines["P"])
         turns = [turn for worker, turn in printed if (worker, turn) in saved]
         self.refuse("files", "turns are out of order", [pair for pair in zip(turns, turns[1:]) if pair[0] >= pair[1]])
         self.refuse("files", "a printed line is lost", saved - set(printed))
