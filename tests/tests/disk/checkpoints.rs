@@ -448,6 +448,47 @@ fn memory_that_other_programs_have_taken_stops_no_job() {
     job.shell("diff -r native cluster");
 }
 
+/// A script by which no more heritage can be written to these machines' folders, even by root.
+fn obstruct(machines: &str) -> String {
+    format!("for it in {machines}; do until mkdir data/machine-$it/heritage.new; do :; done; done 2>&-")
+}
+
+fn start_impatient(job: &Stoppable, options: &str) -> Running {
+    let command = job.command(&format!("{CHECKPOINTS} {options}")).replace("-timeout 30s", "-timeout 3s");
+    job.sandbox.shell(&format!("cd cluster; exec {command} >> output"))
+}
+
+#[test]
+fn a_job_goes_on_without_a_machine_that_cannot_write_its_folder_and_is_resumed_without_it() {
+    for machine in ["0", "2"] {
+        let job = Stoppable::new("20");
+        let running = start_impatient(&job, "");
+        job.await_rest(&running);
+        job.shell(&obstruct(machine));
+        running.eventually("it to go on", || running.stderr().contains("on 2 machines").then_some(()));
+        job.await_checkpoint();
+        signal(running.pid(), Signal::TERM);
+        assert_eq!(running.finish().status.code(), Some(143));
+        job.shell("touch go");
+        let finished = start_impatient(&job, "--resume").finish();
+        assert!(finished.stderr.contains("so that machine leaves the job"), "{finished:?}");
+        finished.success();
+        job.shell("diff -r native cluster");
+    }
+}
+
+#[test]
+fn but_stops_with_the_reason_if_too_many_cannot() {
+    for machines in ["1 2", "0 1 2"] {
+        let job = Stoppable::stopped("20");
+        job.shell(&obstruct(machines));
+        let said = job.start("--resume").finish().failure();
+        assert!(said.contains("cannot write to --data") && said.lines().count() == 1, "{said}");
+        job.shell("rmdir data/*/heritage.new");
+        job.assert_resumes("");
+    }
+}
+
 #[test]
 fn a_running_jobs_folders_are_not_resumed() {
     let job = Stoppable::stopped("20");

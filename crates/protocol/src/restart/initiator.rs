@@ -393,10 +393,10 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// The members that are shutting down, if no other has had SIGTERM by the time that it would, and the job can do without them.
     async fn leavers(&self) -> Result<Vec<Peer>, Over> {
-        let (members, copies) = (self.term.incarnation().members.len(), self.term.rules().job.copies);
+        let (incarnation, copies) = (self.term.incarnation(), self.term.rules().job.copies);
         let must_stop = |state: &mut State| {
             let all = &state.run.terminations;
-            let are_too_many = 2 * all.len() >= members || all.len() >= copies.into();
+            let are_too_many = !incarnation.can_spare(all.len(), copies.into());
             (are_too_many || all.values().any(|&it| it == Termination::Command)).then_some(())
         };
         let must_stop = self.term.watch(SIGNALLING_TIME, must_stop).await?.is_some();

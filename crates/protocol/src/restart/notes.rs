@@ -42,6 +42,8 @@ pub enum Note {
     Adjourn(Termination),
     /// Your machine is shutting down, and the job is to go on without it.
     Leave,
+    /// The sender cannot write to `--data`.
+    Unwritable,
     /// From the initiator: the name of the file that takes the job's output.
     OutputFile(OsString),
     /// For the initiator: a worker waits until all that has been printed, on any machine, has come so far.

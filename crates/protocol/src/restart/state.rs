@@ -87,6 +87,8 @@ pub struct Run {
     pub(super) output: Vec<u8>,
     /// At the initiator: the members that have asked for a last checkpoint, each with its latest reason.
     pub(super) terminations: BTreeMap<Peer, Termination>,
+    /// The members that cannot write to `--data`.
+    pub unwritable: BTreeSet<Peer>,
     /// At the initiator: no more changes to files are logged, and so none is made.
     pub(super) is_log_closed: bool,
     /// The last admitted record of something that cannot be undone, which may still be on its way to the disk.
@@ -305,6 +307,7 @@ impl State {
             Note::Leave => {
                 self.agreement.give_up(Ending { status: 0, reason: Some(IS_SHUTTING_DOWN.into()) })
             }
+            Note::Unwritable => _ = self.run.unwritable.insert(from),
             Note::OutputFile(name) => self.run.output_file = Some(name),
             Note::Gather(how) => {
                 self.run.has_gathered_for_others |= from != self.me;

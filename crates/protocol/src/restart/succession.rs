@@ -155,6 +155,11 @@ impl Incarnation {
         2 * count > self.members.len()
     }
 
+    /// Whether any so many of its members leave a majority, and a copy of each share.
+    pub fn can_spare(&self, count: usize, copies: usize) -> bool {
+        2 * count < self.members.len() && count < copies
+    }
+
     /// For each share of the checkpoints that it takes, the members that hold it. The first is the one that saves it.
     ///
     /// The shares that it begins from go on, where they are. A member that runs none of those gets new ones.

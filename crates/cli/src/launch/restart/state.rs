@@ -259,6 +259,23 @@ impl Term {
             .as_ref()
             .map_or(Ok(()), |folder| folder.writes.watch(|| write(folder)))
             .map_err(explain)
+            .inspect_err(|why| _ = self.step_aside(why))
+    }
+
+    /// Has the job go on without this machine, whose warden falls silent as if its disk hung, or else stops it. Returns when the
+    /// incarnation is over. If that was so already, the next may have a use for this machine's vote.
+    fn step_aside(&self, why: &str) -> Result<(), Over> {
+        self.broadcast(|| Note::Unwritable)?;
+        let copies = self.warden.setting.job.copies.into();
+        let are_too_many =
+            |state: &State| !self.incarnation.can_spare(state.logic.run.unwritable.len(), copies);
+        if self.wait(|state| are_too_many(state).then_some(())).is_ok() {
+            return Err(self.stop(why.into()));
+        }
+        if self.warden.lock().logic.agreement.ending().is_none() {
+            say(format_args!("{why}, so that machine leaves the job"));
+        }
+        Ok(())
     }
 
     fn deliver(&self, state: &mut State, to: Peer, note: Note) {

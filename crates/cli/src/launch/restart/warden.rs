@@ -337,12 +337,17 @@ fn beat(warden: &Warden) {
     };
     // The incarnation after which it has last told of a wait for other machines.
     let mut told = None;
+    let mut was_unwritable = false;
     loop {
         wait_while_disk_hangs(warden);
-        let (news, is_formed) = warden.with(|state| {
+        let (news, is_formed, is_silent) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
-            links.iter().for_each(|(machine, link)| {
+            // A last beat tells how much output it has shown.
+            let is_unwritable =
+                state.logic.run.unwritable.contains(&warden.me) && agreement.ending().is_none();
+            let is_silent = std::mem::replace(&mut was_unwritable, is_unwritable) && is_unwritable;
+            links.iter().filter(|_| !is_silent).for_each(|(machine, link)| {
                 link.send(Message::Beat(Box::new(agreement.beat_for(*machine, now))))
             });
             let missing = || names(agreement.missing(now));
@@ -373,14 +378,16 @@ fn beat(warden: &Warden) {
                     names(agreement.missing(now))
                 ));
             }
-            (agreement.news(), agreement.current().is_some())
+            (agreement.news(), agreement.current().is_some(), is_silent)
         });
         let gap = if is_formed { beat_gap(timeout) } else { LAST_BEAT_TIME };
         // Among many machines, a beat to all for each of Raft's messages would keep the leader from being heard in time.
         warden.wait(gap, |state| {
             let agreement = &mut state.logic.agreement;
             let receivers = BTreeSet::from_iter(agreement.receivers());
-            for (machine, link) in links.iter().filter(|(machine, _)| receivers.contains(machine)) {
+            for (machine, link) in
+                links.iter().filter(|(machine, _)| !is_silent && receivers.contains(machine))
+            {
                 link.send(Message::Beat(Box::new(agreement.beat_for(*machine, warden.now()))));
             }
             (agreement.news() != news).then_some(())
