@@ -171,7 +171,8 @@ int main(int count, char **arguments) {
     }
     if (has("first_child")) CHECK(system("true") == 0);
     if (has("scribbler")) CHECK(system("for disk in other*/; do echo image > \"$disk\"image || :; done 2>&-") == 0);
-    if (has("tmpfile")) CHECK((scratch = tmpfile()));
+    long start = has("large_tmpfile") ? 256 << 20 : 0;
+    if (has("tmpfile") || start) CHECK((scratch = tmpfile()) && fseek(scratch, start, SEEK_SET) == 0);
     CHECK((traces = fopen("traces", "w")) && pthread_barrier_init(&barrier, NULL, THREADS) == 0);
     has("blocked") ? sigfillset(&all) : sigemptyset(&all);
     pthread_sigmask(SIG_BLOCK, &all, &usual);
@@ -179,7 +180,7 @@ int main(int count, char **arguments) {
     pthread_sigmask(SIG_SETMASK, &usual, NULL);
     work(0);
     for (long me = 1; me < THREADS; me++) pthread_join(threads[me], NULL);
-    if (scratch) rewind(scratch);
+    if (scratch) CHECK(fseek(scratch, start, SEEK_SET) == 0);
     for (int byte; scratch && (byte = getc(scratch)) != EOF;) putchar(byte);
     return 0;
 }

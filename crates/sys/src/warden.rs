@@ -146,6 +146,8 @@ pub enum FromWorker {
     Starving,
     /// It stands still, and takes orders until it is told to go.
     Paused(Standing),
+    /// To prepare, it would copy so many bytes of a file into its memory. Answered by [`ToWorker::Room`].
+    AskRoom(u64),
     /// Its memory may now be read.
     Prepared(Preparation),
     /// This thread is about to run the program, once it is told to go. If the worker has been brought back, it holds
@@ -208,6 +210,8 @@ pub enum ToWorker {
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
     Prepare,
+    /// Whether it may.
+    Room(bool),
     /// Become the process of a checkpoint. The bytes of its mappings' runs follow, in order.
     Become(Blueprint),
 }

@@ -63,6 +63,11 @@ fn a_temporary_file_is_saved_with_the_checkpoint() {
 }
 
 #[test]
+fn the_last_checkpoint_has_a_temporary_file_that_is_too_large_for_the_others() {
+    stops_and_resumes("large_tmpfile", |job| signal(job.pid(), Signal::TERM));
+}
+
+#[test]
 fn sigterm_may_come_again_and_again() {
     stops_and_resumes("", |job| {
         while is_alive(job.pid()) {

@@ -286,6 +286,9 @@ impl<D: Driver> Initiator<'_, D> {
     /// Tries for a while, since what is in the way may soon be gone, as a child is. Then ends the job.
     async fn take_last_checkpoint(&mut self) -> Result<(), Over> {
         let (term, start) = (self.term, self.term.now());
+        for &member in &term.incarnation().members[1..] {
+            term.send(member, Note::Adjourn(Termination::Command))?;
+        }
         while let Err(what) = self.attempt(true).await? {
             if let Some(ending) = term.watch(ADJOURNING_GAP, |state| state.run.ending.clone()).await? {
                 return self.finish(ending).await;

@@ -38,7 +38,7 @@ pub enum Note {
     Piece(Piece),
     /// Your `Piece` has come.
     Taken,
-    /// For the initiator: take a last checkpoint, for this reason.
+    /// For the initiator: take a last checkpoint, for this reason. From it: the next is the last.
     Adjourn(Termination),
     /// Your machine is shutting down, and the job is to go on without it.
     Leave,

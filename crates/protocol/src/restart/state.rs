@@ -97,7 +97,8 @@ pub struct Run {
 }
 
 impl Run {
-    pub(super) fn is_adjourning(&self) -> bool {
+    /// Whether the job is known to be about to stop at a checkpoint.
+    pub fn is_adjourning(&self) -> bool {
         !self.terminations.is_empty()
     }
 }

@@ -525,7 +525,7 @@ impl Host for Machine {
 
     fn go(&mut self) -> Result<(), Over> {
         self.term.with(|state| {
-            state.run.workers.is_pausing = false;
+            (state.run.workers.is_pausing, state.run.workers.copied) = (false, 0);
             let standing =
                 state.run.workers.all.values_mut().filter(|it| !matches!(it.phase, Phase::Running));
             standing.for_each(|worker| worker.order(&ToWorker::Go, Phase::Running));

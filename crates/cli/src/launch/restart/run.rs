@@ -116,6 +116,8 @@ pub struct WorkerState {
     pub all: BTreeMap<WorkerId, Worker>,
     pub may_revive: bool,
     pub is_pausing: bool,
+    /// The bytes of large temporary files that they have been allowed to copy during this pause.
+    pub copied: u64,
     /// A thread is ending the program, so there will be no other checkpoint.
     pub is_ending: bool,
     /// The passes of those that have left.

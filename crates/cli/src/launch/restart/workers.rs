@@ -275,6 +275,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     _ => drop(go()),
                 }
             })?,
+            FromWorker::AskRoom(bytes) => {
+                let has_room = super::budget::admit_file(term, bytes)?;
+                warden::send(socket, &encode(&ToWorker::Room(has_room))).map_err(|_| Over)?
+            }
             FromWorker::Prepared(outcome) => enter(Phase::Prepared(outcome))?,
             FromWorker::Running(thread) => term.with(|state| {
                 let worker = state.run.workers.all.get_mut(&id).expect("it has said hello");

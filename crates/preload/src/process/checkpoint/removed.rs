@@ -1,6 +1,8 @@
 //! A temporary file that has no name. Nothing could put it back, so a checkpoint has all of it, in its worker's memory.
 
+use crate::restart::ask_control;
 use lockclock_sys::file_locks::is_open_elsewhere;
+use lockclock_sys::warden::{FromWorker, ToWorker};
 use rustix::fs::{
     MemfdFlags, Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek, tell,
 };
@@ -8,7 +10,7 @@ use rustix::io::{pread, pwrite};
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 
-/// A larger one puts the checkpoint off.
+/// A larger one puts the checkpoint off, unless the warden allows it.
 const MAX_BYTES: usize = 256 << 20;
 /// How the last names begin of files that no other worker can have opened, and so would share: those of `O_TMPFILE`, and
 /// those that `tmpfile` and Fortran's scratch units remove as they make them.
@@ -26,13 +28,18 @@ impl Removed {
     /// Nothing, unless it can be kept. The kernel gives it this `name`.
     pub fn capture(file: BorrowedFd, name: &str) -> Option<Self> {
         let ((directory, last), status) = (name.rsplit_once('/')?, fstat(file).ok()?);
-        let length = usize::try_from(status.st_size).ok().filter(|&it| it <= MAX_BYTES)?;
+        let length = usize::try_from(status.st_size).ok()?;
         if status.st_nlink > 0 || !UNSHARED.iter().any(|it| last.starts_with(it)) {
             return None;
         }
         // A program may give its own file such a name. The kernel counts no `open` of one that it has made without any.
         let had_name = !last.starts_with('#') && !directory.starts_with("/memfd:");
         if had_name && is_local(file) && is_open_elsewhere(file, false) == Some(true) {
+            return None;
+        }
+        if length > MAX_BYTES
+            && !matches!(ask_control(&FromWorker::AskRoom(length as u64)), ToWorker::Room(true))
+        {
             return None;
         }
         let (mut contents, mut filled) = (vec![0; length], 0);
