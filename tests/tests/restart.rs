@@ -271,7 +271,11 @@ fn a_job_does_not_resume_from_what_another_has_left() {
         ("data", "cat -b <<< one", "other arguments"),
         ("data", "cat -n <<< two", "another standard input"),
         ("data", "cat -n <<< $'one\\nmore'", "another standard input"),
-        ("mixed", "cat -n <<< one", "not all of one job"),
+        (
+            "mixed",
+            "cat -n <<< one",
+            "not all of one job: one has machine-0, machine-2; another has machine-1",
+        ),
     ] {
         let said = run(&format!("--data {folder} --resume"), command).failure();
         assert!(said.contains(reason), "{command}: {said}");

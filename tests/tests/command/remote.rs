@@ -151,6 +151,38 @@ fn a_login_that_hangs_is_named_under_restart() {
     }
 }
 
+#[test]
+fn a_machine_whose_login_is_slow_becomes_a_spare() {
+    for host in ["127.0.0.1", "127.0.0.3"] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/patient.c", &[]);
+        let options = format!("--name {} --on-failure restart --checkpoint-every 100ms", sandbox.job_name());
+        let script = format!("SLOW_HOST={host} exec ./lockclock run {REMOTE} {options} -- ./patient");
+        let job = remote_shell(&sandbox, &script);
+        let await_words = |words: &str| job.eventually(words, || job.stderr().contains(words).then_some(()));
+        let node_after_checkpoints = || {
+            let count = |status: &serde_json::Value| status["restart"]["checkpoints"].as_u64();
+            let before = eventually("the job's status", || count(&sandbox.status()?));
+            node_pid(
+                &eventually("checkpoints", || sandbox.status().filter(|it| count(it) > Some(before + 1))),
+                0,
+            )
+        };
+        await_words("ready");
+        fs::write(sandbox.path("login"), "").unwrap();
+        await_words("waits as a spare");
+        // The others may have yet to hear it.
+        for restart in (1..).take_while(|_| !job.stderr().contains("on 3 machines")) {
+            signal(node_after_checkpoints(), Signal::KILL);
+            await_words(&format!("restart {restart}:"));
+        }
+        signal(parent(node_after_checkpoints()), Signal::KILL);
+        await_words("was lost");
+        stop(&sandbox);
+        assert_eq!(job.finish().success(), "begun\ndone\n");
+    }
+}
+
 /// The ways in which a job's streams reach the command by other processes of lockclock's.
 fn indirect_jobs() -> [String; 3] {
     ["--on-failure restart".into(), REMOTE.into(), format!("{REMOTE} --on-failure restart")]

@@ -88,6 +88,8 @@ pub struct Agreement {
     lapses: Lapses,
     /// The machines that are known never to come back.
     gone: BTreeSet<u16>,
+    /// Those among them that have come after all, and are heard once the job has formed.
+    late: BTreeSet<u16>,
     /// Whether the job is to go on from its machines' disks.
     pub(super) is_resuming: bool,
     /// When this member first found a part of the checkpoint missing, and the machines that may have it.
@@ -258,9 +260,18 @@ impl Agreement {
     /// Notes that a machine is out of the job for good. Its beats no longer count, and it is not waited for.
     pub fn note_gone(&mut self, machine: u16) {
         self.gone.insert(machine);
+        self.late.remove(&machine);
         if self.is_first(self.own.from.machine) {
             self.own.promise.get_or_insert(self.own.from);
         }
+    }
+
+    /// Notes that a machine which the job was to start without has come. The promises have been given, so it can only be a spare.
+    pub fn note_late(&mut self, machine: u16) {
+        match self.current {
+            Some(_) => self.gone.remove(&machine),
+            None => self.late.insert(machine),
+        };
     }
 
     /// Whether a job may form without so many of its machines. One that resumes may lack only one, since two may be all that
@@ -455,6 +466,7 @@ impl Agreement {
             (self.entered, self.election, self.unreached) = (now, None, Vec::new());
             (self.lacking_since, self.awaited, self.own.nomination) = (None, BTreeSet::new(), None);
             self.lapses.end_healing();
+            self.gone = &self.gone - &std::mem::take(&mut self.late);
             self.own.promise = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
         }

@@ -234,12 +234,21 @@ impl Incarnation {
 
     /// That of the disks which these machines have read, if they have. It must be the same for all.
     fn common_origin(&self, machines: &[(Peer, Holding)]) -> Result<u64, String> {
-        let origins: Vec<u64> =
-            machines.iter().filter_map(|(_, has)| has.origin.clone()).collect::<Result<_, _>>()?;
-        if origins.iter().any(|&origin| origin != origins[0]) {
-            return Err("the folders in --data are not all of one job".into());
+        let mut jobs = BTreeMap::<u64, Vec<String>>::new();
+        for (peer, has) in machines {
+            if let Some(origin) = has.origin.clone().transpose()? {
+                jobs.entry(origin).or_default().push(format!("machine-{}", peer.machine));
+            }
         }
-        Ok(origins.first().copied().unwrap_or(self.origin))
+        if jobs.len() > 1 {
+            let mut folders = Vec::from_iter(jobs.values().map(|it| it.join(", ")));
+            folders.sort();
+            return Err(format!(
+                "the folders in --data are not all of one job: one has {}; move away those that are not to go on",
+                folders.join("; another has ")
+            ));
+        }
+        Ok(jobs.into_keys().next().unwrap_or(self.origin))
     }
 }
 

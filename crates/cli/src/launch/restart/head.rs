@@ -33,7 +33,7 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
@@ -90,8 +90,8 @@ struct Head<'a> {
     unheard: BTreeSet<u16>,
     living: BTreeSet<u16>,
     open: BTreeSet<u16>,
-    /// How many machines the job has started without.
-    absent: usize,
+    /// The machines that the job has started without, each with whether it has answered since.
+    absent: BTreeMap<u16, bool>,
     /// The machines that ran the job at its end.
     members: Vec<u16>,
     /// Those that have children of the program's and have yet to leave them, and what the others have left.
@@ -196,7 +196,7 @@ impl<'a> Head<'a> {
             unheard: machines.clone(),
             living: machines.clone(),
             open: machines,
-            absent: 0,
+            absent: BTreeMap::new(),
             members: Vec::new(),
             parents: BTreeSet::new(),
             sequels: Vec::new(),
@@ -221,6 +221,7 @@ impl<'a> Head<'a> {
             let event = events.recv_timeout(TICK).ok();
             let is_progress = match &event {
                 Some(Event::Up(machine, _)) if self.end.is_none() => {
+                    self.admit_if_late(*machine);
                     self.unheard.remove(machine) || self.unheard.is_empty()
                 }
                 None | Some(Event::Up(_, Up::Beat) | Event::Query(_)) => false,
@@ -276,16 +277,26 @@ impl<'a> Head<'a> {
     fn start_without(&mut self, machine: u16) -> bool {
         let (job, is_resuming) = (&self.setting.job, self.setting.data.as_ref().is_some_and(|it| it.resume));
         let may = self.setting.cluster.role == Role::Head
-            && Agreement::may_form_without(self.absent + 1, job.machines, is_resuming);
+            && Agreement::may_form_without(self.absent.len() + 1, job.machines, is_resuming);
         if may {
             say(format_args!("starting without {}", self.host(machine)));
-            self.absent += 1;
+            self.absent.insert(machine, false);
             for machines in [&mut self.unheard, &mut self.living, &mut self.open] {
                 machines.remove(&machine);
             }
             tell_all(&self.wardens, &Down::Shun(machine));
         }
         may
+    }
+
+    fn admit_if_late(&mut self, machine: u16) {
+        if let Some(has_answered @ false) = self.absent.get_mut(&machine) {
+            *has_answered = true;
+            self.living.insert(machine);
+            self.open.insert(machine);
+            tell_all(&self.wardens, &Down::Admit(machine));
+            say(format_args!("{} has answered after all, and waits as a spare", self.host(machine)));
+        }
     }
 
     /// Gives the signal as if by which the job is to end at once, if any.

@@ -42,6 +42,8 @@ pub enum Down {
     End(Ending),
     /// The connection to this machine is lost, so the job must do without it.
     Shun(u16),
+    /// This machine, which the job has started without, has answered after all.
+    Admit(u16),
     /// Someone on the head's machine wants a picture of the job.
     Query,
     Beat,

@@ -262,6 +262,7 @@ fn obey_head(warden: &Arc<Warden>) {
                 Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),
+                Down::Admit(machine) => state.logic.agreement.note_late(machine),
                 Down::End(ending) => state.logic.agreement.end(ending),
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
