@@ -1,5 +1,7 @@
 //! `--on-failure restart`: what a process has when it is brought back, and what it has done that cannot be taken back.
 
+#[path = "revival/childrens_inputs.rs"]
+mod childrens_inputs;
 #[path = "revival/file_locks.rs"]
 mod file_locks;
 #[path = "revival/given_id.rs"]
@@ -150,6 +152,17 @@ fn a_section_that_was_saved_in_part_before_the_checkpoint_keeps_its_lock_when_it
         let play = Play::start(&format!("{OFTEN} --consistency {consistency}"), "half_section");
         play.go_back_to_a_checkpoint().assert_right();
     }
+}
+
+#[test]
+fn an_event_loop_is_saved_unless_a_byte_is_on_its_way() {
+    let start = |options, scene| Play::on(stage_of("tests/programs/event_loop.c"), options, scene);
+    for options in [OFTEN, RANK] {
+        start(options, "").go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+    }
+    let play = start(OFTEN, "busy");
+    await_words(&play.job, "has a socket open");
+    play.assert_right();
 }
 
 #[test]

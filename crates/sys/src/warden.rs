@@ -280,6 +280,8 @@ pub enum Change {
     Removal(Name),
     /// Both of those, for a thing that gets another name.
     Move(Name, Name),
+    /// That nothing lies under the second name, which the first one's file is to have too.
+    Link(Name, Name),
     /// The offset in a file that the program has inherited, and so shares with its warden.
     InheritedOffset(RawFd),
     /// The locks on an open file, by a call that fails if another has one.
@@ -305,7 +307,7 @@ impl Change {
     pub fn is_contestable(&self) -> bool {
         match self {
             Self::Creation(name) | Self::Directory(name) | Self::Removal(name) => !name.follows,
-            other => matches!(other, Self::Move(..) | Self::Lock(..)),
+            other => matches!(other, Self::Move(..) | Self::Link(..) | Self::Lock(..)),
         }
     }
 }
@@ -317,8 +319,8 @@ pub struct Writer {
     pub thread: i32,
     /// Where it has the new bytes, if they lie in one piece.
     pub address: Option<u64>,
-    /// Whether its process has ever asked for a lock on a file.
-    pub may_have_locks: bool,
+    /// How often its process has asked for a lock on a file.
+    pub lock_requests: u64,
 }
 
 /// A file just after a call has changed it.

@@ -117,8 +117,18 @@ fn a_file_that_the_job_must_be_the_first_to_make_is_not_removed_from_under_a_wri
 
 #[test]
 fn but_one_is_that_another_only_reads() {
-    let play = play("new");
-    let _reader = fs::File::open(play.sandbox.path("made")).unwrap();
+    for scene in ["new", "new_and_locked"] {
+        let play = play(scene);
+        let _reader = fs::File::open(play.sandbox.path("made")).unwrap();
+        assert_goes_back(play);
+    }
+}
+
+#[test]
+fn the_log_does_not_name_every_lock_at_every_write() {
+    let play = Play::on(stage_with_data(), &format!("{NEVER} --data saved"), "gathers");
+    let mentions = play.sandbox.shell("grep -rao gather99 saved/machine-0").finish().success();
+    assert!(mentions.lines().count() < 100, "{mentions}");
     assert_goes_back(play);
 }
 
@@ -126,4 +136,14 @@ fn but_one_is_that_another_only_reads() {
 fn the_jobs_own_racing_threads_are_not_taken_for_another_program() {
     let sandbox = assert_goes_back(play("scribble"));
     assert_eq!(fs::read_to_string(sandbox.path("data")).unwrap(), "same");
+}
+
+#[test]
+fn a_hard_link_is_undone_if_its_file_is_new() {
+    let sandbox = assert_goes_back(play("linked"));
+    assert_eq!(sandbox.shell("cat data made twin; [ ! -e partial ]").finish().success(), "000011");
+    let sandbox = stage_with_data();
+    fs::write(sandbox.path("latest"), "5").unwrap();
+    assert_goes_back(Play::on(sandbox, NEVER, "relinked"));
+    play("linked_old").assert_cannot_go_back("made a hard link");
 }

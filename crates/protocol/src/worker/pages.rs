@@ -1,12 +1,13 @@
 //! What faults and answers do to a worker's pages: which are the image's own, and which are private copies.
 
 use super::Worker;
-use super::mappings::CLOSED_TOGETHER;
+use super::mappings::{CLOSED_TOGETHER, trip};
 use super::plan::Step;
 use crate::types::call::{Access, Answer, Memory};
 use crate::wire::request::{Bypass, Done, Request};
 use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -138,6 +139,7 @@ impl Worker {
     /// Makes a copy of a page that is not granted, if that can go again at the unlock. Otherwise a fault asks again.
     pub(super) fn take_bypass(&mut self, bypass: &Bypass, memory: &mut impl Memory) {
         let &Bypass { page, offset, ref bytes } = bypass;
+        trip(page.block(), memory);
         if self.expects_order || self.unsifted(page).is_some() {
             return;
         }
@@ -233,6 +235,25 @@ impl Worker {
         for (block, pages) in self.mappings.close_all(memory) {
             *self.written.entry(block).or_default() |= pages;
         }
+    }
+
+    /// Trips the tripwires of the blocks to which the program may have stored. No other worker is owed a store before a call has followed it.
+    pub fn trip_stored(&mut self, memory: &mut impl Memory) {
+        let armed = memory.image().armed();
+        if armed.is_empty() {
+            return;
+        }
+        let copies = self.copies.within(armed.start.start()..armed.end.start());
+        let own = copies.filter(|&page| self.copies.has_changed(page, memory)).chain(self.writes.pages());
+        Vec::from_iter(own).into_iter().for_each(|page| self.mappings.trip_own(page.block(), memory));
+        for (block, pages) in self.mappings.trip_open(armed, memory) {
+            *self.written.entry(block).or_default() |= pages;
+        }
+    }
+
+    /// The blocks that it has tripped so since it was last asked. `None` the first time.
+    pub fn take_stored(&mut self) -> Option<BTreeSet<Block>> {
+        self.mappings.stored.replace(BTreeSet::new())
     }
 
     /// Drops the copies that have not changed for a while. All have just been compared.

@@ -489,6 +489,7 @@ impl Host for Machine {
         heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
         let log = heritage.map(|it| it.undo);
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
+        recorder.to_be_remade = log.as_ref().map(files::to_be_remade).unwrap_or_default();
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
         term.with(|state| {
             state.run.workers.past = past;
@@ -537,6 +538,7 @@ impl Host for Machine {
         if self.term.with(|state| state.run.workers.is_ending)? {
             return Err(Failure::Obstacle(restart::HAS_ENDED.into()));
         }
+        self.term.with(|state| state.check_answering())??;
         self.term.with(|state| {
             state.run.workers.is_pausing = true;
             for worker in state.run.workers.all.values_mut() {
@@ -613,8 +615,12 @@ impl Host for Machine {
         if durable {
             let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
             files::written::add_versions(&mut report.files, &heritage.manifest.files);
+            let children = term.with(|state| state.run.workers.children.clone())?;
+            let children = &mut children.lock().expect("a panic aborts");
             report.premises =
-                files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
+                files::premises::gather(term, &term.warden.setting, &heritage, children, |place| {
+                    is_own(&place)
+                });
         }
         Ok(())
     }

@@ -67,6 +67,9 @@ pub struct State {
     pub is_machine_signalled: bool,
     /// Whether its output can reach nobody any more, though Slurm still takes it.
     pub has_lost_srun: bool,
+    /// Why it has asked the job to go on without it, until the next incarnation.
+    pub disk_error: Option<String>,
+    has_data: bool,
 }
 
 impl State {
@@ -91,6 +94,14 @@ impl State {
         };
         if is_cause(self.signalled, true) || is_cause(self.asked_to_stop, false) {
             return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
+        }
+        self.check_answering()
+    }
+
+    /// Fails if a checkpoint on disk from before a Ctrl-C or a hangup is worth more than one from now.
+    pub fn check_answering(&self) -> Result<(), Failure> {
+        if self.has_data && self.can_go_back() && crate::launch::signals::may_be_ending() {
+            return Err(Failure::Obstacle("the program may be ending in answer to SIGINT or SIGHUP".into()));
         }
         Ok(())
     }
@@ -125,6 +136,8 @@ impl Warden {
             asked_to_stop: None,
             is_machine_signalled: false,
             has_lost_srun: false,
+            disk_error: None,
+            has_data: folder.is_some(),
         });
         let changed = Condvar::new();
         Self {
@@ -265,17 +278,13 @@ impl Term {
     /// Has the job go on without this machine, whose warden falls silent as if its disk hung, or else stops it. Returns when the
     /// incarnation is over. If that was so already, the next may have a use for this machine's vote.
     fn step_aside(&self, why: &str) -> Result<(), Over> {
+        self.with(|state| state.disk_error = Some(why.into()))?;
         self.broadcast(|| Note::Unwritable)?;
         let copies = self.warden.setting.job.copies.into();
         let are_too_many =
             |state: &State| !self.incarnation.can_spare(state.logic.run.unwritable.len(), copies);
-        if self.wait(|state| are_too_many(state).then_some(())).is_ok() {
-            return Err(self.stop(why.into()));
-        }
-        if self.warden.lock().logic.agreement.ending().is_none() {
-            say(format_args!("{why}, so that machine leaves the job"));
-        }
-        Ok(())
+        self.wait(|state| are_too_many(state).then_some(()))?;
+        Err(self.stop(why.into()))
     }
 
     fn deliver(&self, state: &mut State, to: Peer, note: Note) {

@@ -78,9 +78,17 @@ pub fn run(
             stdin::drain();
         }
         served = Some(term.incarnation.number);
+        if let Some(why) = warden.with(|state| state.disk_error.take())
+            && term.incarnation.place_of(warden.me).is_none()
+        {
+            say(format_args!("{why}, so that machine leaves the job"));
+        }
         if term.incarnation.place_of(warden.me).is_some() {
             shown_at_first.get_or_insert_with(shown);
             picture = host::serve(term.clone()).or(picture);
+            if warden.with(|state| state.logic.agreement.ending().is_none()) {
+                nodes::note_stage(&term, crate::launch::signals::Stage::Absent);
+            }
             let room = budget::room();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
         } else {
