@@ -1,9 +1,8 @@
 //! Keeps checkpoints from running a machine out of memory, which would kill its warden and lose what that keeps.
 
-use super::state::Term;
 use crate::units::show_size;
 use lockclock_node::shortage::Gauge;
-use lockclock_protocol::restart::{IS_TOO_LARGE, Over};
+use lockclock_protocol::restart::IS_TOO_LARGE;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -39,19 +38,6 @@ impl Budget {
 pub fn room() -> u64 {
     crate::heap::trim();
     Gauge::of_warden().spare()
-}
-
-/// Whether a worker may copy a large temporary file into its memory. Only the last checkpoint is worth that, since the job
-/// then has no other use for the time or the room.
-pub fn admit_file(term: &Term, bytes: u64) -> Result<bool, Over> {
-    if !term.with(|state| state.logic.run.is_adjourning())? {
-        return Ok(false);
-    }
-    let room = room() / (1 + u64::from(term.warden.setting.job.copies));
-    term.with(|state| {
-        let copied = &mut state.run.workers.copied;
-        copied.checked_add(bytes).filter(|&sum| sum <= room).map(|sum| *copied = sum).is_some()
-    })
 }
 
 /// Refuses to take more than this machine has room for.

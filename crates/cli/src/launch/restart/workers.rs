@@ -73,6 +73,19 @@ impl Drop for Door {
     }
 }
 
+/// Whether a worker may copy a large temporary file into its memory. Only the last checkpoint is worth that, since the job
+/// then has no other use for the time or the room.
+fn admit_file(term: &Term, bytes: u64) -> Result<bool, Over> {
+    if !term.with(|state| state.logic.run.is_adjourning())? {
+        return Ok(false);
+    }
+    let room = super::budget::room() / (1 + u64::from(term.warden.setting.job.copies));
+    term.with(|state| {
+        let copied = &mut state.run.workers.copied;
+        copied.checked_add(bytes).filter(|&sum| sum <= room).map(|sum| *copied = sum).is_some()
+    })
+}
+
 fn is_own_users(socket: &UnixStream) -> bool {
     socket_peercred(socket).is_ok_and(|peer| peer.uid == rustix::process::geteuid())
 }
@@ -286,7 +299,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 }
             })?,
             FromWorker::AskRoom(bytes) => {
-                let has_room = super::budget::admit_file(term, bytes)?;
+                let has_room = admit_file(term, bytes)?;
                 warden::send(socket, &encode(&ToWorker::Room(has_room))).map_err(|_| Over)?
             }
             FromWorker::Prepared(outcome) => enter(Phase::Prepared(outcome))?,
