@@ -339,11 +339,13 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Trusted libraries](1321-trusted-libraries.md)
 - [Detours in other files' locks](1810-detours-in-other-files-locks.md)
 - [`volatile` that compilers hide](1811-volatile-that-compilers-hide.md)
+- [A Rust rank's atomics](1812-a-rust-ranks-atomics.md)
 - [Outages and lossy links under `restart`](1330-outages-and-lossy-links.md)
 - [A mapped file is the kernel's, or the job's](1340-a-mapped-file-is-the-kernels-or-the-jobs.md)
 - [Watching a mapped file](1341-watching-a-mapped-file.md)
 - [A store and its stamp are one step](1350-a-store-and-its-stamp.md)
 - [The runtime's locks within a section](1351-the-runtimes-locks-within-a-section.md)
+- [Sections that an atomic or an initialiser has cut](1800-sections-that-are-cut.md)
 - [File locks are publications, made out of turn](1352-file-locks-out-of-turn.md)
 - [Locks in a checkpoint](1360-locks-in-a-checkpoint.md)
 - [Showing a job its past](1361-showing-the-past.md)

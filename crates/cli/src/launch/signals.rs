@@ -261,11 +261,13 @@ fn take(signal: UserSignal) {
         Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
         _ => {
             change(|state| state.undecided += 1);
-            // The job may be waiting for a free process, and must still be able to end.
-            let _ = threads::spawn_within(Duration::ZERO, make_room);
+            let has_ended = matches!(state().stage, Stage::Ended(_));
+            // Natively such a program would still be waiting for its reader, and die of the signal.
+            if !has_ended {
+                let _ = threads::spawn_within(Duration::ZERO, make_room);
+            }
             let _ = threads::spawn_within(Duration::ZERO, move || await_answer(number));
             let decide = move || {
-                let has_ended = matches!(state().stage, Stage::Ended(_));
                 if !reaches_job(signal) {
                     interrupt(number);
                 }
@@ -275,6 +277,7 @@ fn take(signal: UserSignal) {
                     interrupt(number);
                 }
             };
+            // The job may be waiting for a free process, and must still be able to end.
             if threads::spawn_within(Duration::ZERO, decide).is_err() {
                 decide();
             }
