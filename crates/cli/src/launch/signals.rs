@@ -264,10 +264,10 @@ fn take(signal: UserSignal) {
             let has_ended = matches!(state().stage, Stage::Ended(_));
             // Natively such a program would still be waiting for its reader, and die of the signal.
             if !has_ended {
-                threads::spawn(make_room);
+                let _ = threads::spawn_within(Duration::ZERO, make_room);
             }
-            threads::spawn(move || await_answer(number));
-            threads::spawn(move || {
+            let _ = threads::spawn_within(Duration::ZERO, move || await_answer(number));
+            let decide = move || {
                 if !reaches_job(signal) {
                     interrupt(number);
                 }
@@ -276,7 +276,11 @@ fn take(signal: UserSignal) {
                 if has_ended && !comes_true(PATIENCE, |state| state.stage == Stage::Running) {
                     interrupt(number);
                 }
-            });
+            };
+            // The job may be waiting for a free process, and must still be able to end.
+            if threads::spawn_within(Duration::ZERO, decide).is_err() {
+                decide();
+            }
         }
     }
 }

@@ -67,6 +67,8 @@ pub struct State {
     pub is_machine_signalled: bool,
     /// Whether its output can reach nobody any more, though Slurm still takes it.
     pub has_lost_srun: bool,
+    /// Why it has asked the job to go on without it, until the next incarnation.
+    pub disk_error: Option<String>,
     has_data: bool,
 }
 
@@ -134,6 +136,7 @@ impl Warden {
             asked_to_stop: None,
             is_machine_signalled: false,
             has_lost_srun: false,
+            disk_error: None,
             has_data: folder.is_some(),
         });
         let changed = Condvar::new();
@@ -269,6 +272,19 @@ impl Term {
             .as_ref()
             .map_or(Ok(()), |folder| folder.writes.watch(|| write(folder)))
             .map_err(explain)
+            .inspect_err(|why| _ = self.step_aside(why))
+    }
+
+    /// Has the job go on without this machine, whose warden falls silent as if its disk hung, or else stops it. Returns when the
+    /// incarnation is over. If that was so already, the next may have a use for this machine's vote.
+    fn step_aside(&self, why: &str) -> Result<(), Over> {
+        self.with(|state| state.disk_error = Some(why.into()))?;
+        self.broadcast(|| Note::Unwritable)?;
+        let copies = self.warden.setting.job.copies.into();
+        let are_too_many =
+            |state: &State| !self.incarnation.can_spare(state.logic.run.unwritable.len(), copies);
+        self.wait(|state| are_too_many(state).then_some(()))?;
+        Err(self.stop(why.into()))
     }
 
     fn deliver(&self, state: &mut State, to: Peer, note: Note) {

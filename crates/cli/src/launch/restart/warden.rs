@@ -78,6 +78,11 @@ pub fn run(
             stdin::drain();
         }
         served = Some(term.incarnation.number);
+        if let Some(why) = warden.with(|state| state.disk_error.take())
+            && term.incarnation.place_of(warden.me).is_none()
+        {
+            say(format_args!("{why}, so that machine leaves the job"));
+        }
         if term.incarnation.place_of(warden.me).is_some() {
             shown_at_first.get_or_insert_with(shown);
             picture = host::serve(term.clone()).or(picture);
@@ -266,6 +271,7 @@ fn obey_head(warden: &Arc<Warden>) {
                 Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),
+                Down::Admit(machine) => state.logic.agreement.note_late(machine),
                 Down::End(ending) => state.logic.agreement.end(ending),
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
@@ -341,12 +347,17 @@ fn beat(warden: &Warden) {
     };
     // The incarnation after which it has last told of a wait for other machines.
     let mut told = None;
+    let mut was_unwritable = false;
     loop {
         wait_while_disk_hangs(warden);
-        let (news, is_formed) = warden.with(|state| {
+        let (news, is_formed, is_silent) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
-            links.iter().for_each(|(machine, link)| {
+            // A last beat tells how much output it has shown.
+            let is_unwritable =
+                state.logic.run.unwritable.contains(&warden.me) && agreement.ending().is_none();
+            let is_silent = std::mem::replace(&mut was_unwritable, is_unwritable) && is_unwritable;
+            links.iter().filter(|_| !is_silent).for_each(|(machine, link)| {
                 link.send(Message::Beat(Box::new(agreement.beat_for(*machine, now))))
             });
             let missing = || names(agreement.missing(now));
@@ -377,14 +388,16 @@ fn beat(warden: &Warden) {
                     names(agreement.missing(now))
                 ));
             }
-            (agreement.news(), agreement.current().is_some())
+            (agreement.news(), agreement.current().is_some(), is_silent)
         });
         let gap = if is_formed { beat_gap(timeout) } else { LAST_BEAT_TIME };
         // Among many machines, a beat to all for each of Raft's messages would keep the leader from being heard in time.
         warden.wait(gap, |state| {
             let agreement = &mut state.logic.agreement;
             let receivers = BTreeSet::from_iter(agreement.receivers());
-            for (machine, link) in links.iter().filter(|(machine, _)| receivers.contains(machine)) {
+            for (machine, link) in
+                links.iter().filter(|(machine, _)| !is_silent && receivers.contains(machine))
+            {
                 link.send(Message::Beat(Box::new(agreement.beat_for(*machine, warden.now()))));
             }
             (agreement.news() != news).then_some(())
