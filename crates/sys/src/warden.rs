@@ -142,6 +142,9 @@ pub enum FromWorker {
     Drawn(RawFd, bool),
     /// It is about to begin. Answered by [`ToWorker::DrawnBefore`].
     AskDrawn(RawFd),
+    /// It is about to go on from its offset in the file that this command had given it under that number, and which it has since
+    /// opened for itself. Answered by a lease.
+    Parted(String, RawFd),
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.

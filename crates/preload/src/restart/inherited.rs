@@ -22,6 +22,10 @@ static INPUT_PIPE: AtomicU64 = AtomicU64::new(0);
 /// Which command gave them.
 static COMMAND: Mutex<String> = Mutex::new(String::new());
 
+/// The files that it was given, has since had to open for itself, and has yet to use. For each inode, the command and the number.
+static PARTED: Mutex<BTreeMap<u64, (String, RawFd)>> = Mutex::new(BTreeMap::new());
+pub static HAS_PARTED: Flag = Flag::new();
+
 /// How far each pipe or socket among them has been read here, by the number that it had. The wardens know of other workers' reads.
 static PROGRESS: Mutex<BTreeMap<RawFd, Progress>> = Mutex::new(BTreeMap::new());
 
@@ -82,14 +86,26 @@ pub fn is_resumed_by(command: &str) -> bool {
     COMMAND.lock().expect("never poisoned").split(' ').nth(1) != command.split(' ').nth(1)
 }
 
-/// Notes which command has started the process, and tells whether that has the place of the one of which it is a copy.
-pub fn note_command(command: String) -> bool {
+/// Notes that a copy has opened for itself what that command had given it under this number.
+pub fn note_parted(inode: u64, command: &str, number: RawFd) {
+    PARTED.lock().expect("never poisoned").insert(inode, (command.into(), number));
+    HAS_PARTED.set(true);
+}
+
+/// Gives those two once, if such a file is open as this descriptor.
+pub fn take_parted(file: RawFd) -> Option<(String, RawFd)> {
+    let inode = fstat((file >= 0).then(|| borrow(file))?).ok()?.st_ino;
+    PARTED.lock().expect("never poisoned").remove(&inode)
+}
+
+/// Notes which command has started the process. Gives that of the one of which it is a copy, unless this has its place.
+pub fn note_command(command: String) -> Option<String> {
     let mut known = COMMAND.lock().expect("never poisoned");
     let earlier = std::mem::replace(&mut *known, command);
     if earlier != *known {
         PROGRESS.lock().expect("never poisoned").values_mut().for_each(|it| it.is_replaced = true);
     }
-    earlier.split(' ').next() == known.split(' ').next()
+    (earlier.split(' ').next() != known.split(' ').next()).then_some(earlier)
 }
 
 /// The number under which the command was given what is open as `file`, if that is a pipe or socket.

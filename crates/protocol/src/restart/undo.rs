@@ -302,6 +302,8 @@ pub enum Record {
     Offset(i32, u64),
     /// A worker has read from a pipe or socket that its command was given. This outlasts every checkpoint.
     Drawn(Draw),
+    /// This rank has gone on by itself in the file that this command had given it under that number. So does this.
+    Parted(WorkerId, (String, i32)),
     /// Before the first checkpoint: a hash of the program, or of a library that it began with.
     Code(Place, [u8; 32]),
     /// Before the first checkpoint: a file that one machine's command was given open for reading.
@@ -386,7 +388,7 @@ impl Record {
             | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::Surroundings(..) | Self::Began(..) => None,
+            Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
@@ -395,7 +397,14 @@ impl Record {
 
     /// Whether it is kept as it is when a later checkpoint is whole.
     fn lasts(&self) -> bool {
-        matches!(self, Self::KnowsId(_) | Self::Renumbered(_) | Self::Surroundings(..) | Self::Began(..))
+        matches!(
+            self,
+            Self::KnowsId(_)
+                | Self::Renumbered(_)
+                | Self::Surroundings(..)
+                | Self::Began(..)
+                | Self::Parted(..)
+        )
     }
 
     pub(super) fn unwrapped(&self) -> &Self {

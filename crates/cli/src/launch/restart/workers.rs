@@ -215,6 +215,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::Drawn(number, has_ended) => {
                 record(term, |_| vec![Record::Drawn(draw(number, has_ended))]).and_then(|_| grant())?
             }
+            FromWorker::Parted(command, number) => {
+                note_parted(term, id, (command, number)).and_then(|()| grant())?
+            }
             FromWorker::AskDrawn(number) => {
                 let now = draw(number, false);
                 let before = term.with(|state| state.logic.heritage.as_ref()?.undo.drawn_before(now))?;
@@ -372,6 +375,20 @@ fn note_reaping(term: &Term, pid: u32) -> Result<(), Over> {
     let Some((names, Some(start))) = reach else { return Ok(()) };
     let gone = own::gone(names, start);
     record(term, |_| [gone, vec![Record::Reaped(parent, end)]].concat()).map(drop)
+}
+
+/// Logs that a rank goes on by itself in an inherited file. The job stops if another that had the same offset has done so.
+fn note_parted(term: &Term, rank: WorkerId, file: (String, i32)) -> Result<(), Over> {
+    record(term, |_| vec![Record::Parted(rank, file.clone())])?;
+    let is_rival = |it: &Record| matches!(it, Record::Parted(other, its) if *other != rank && *its == file);
+    if term.with(|state| state.logic.heritage.iter().any(|it| it.undo.records().any(is_rival)))? {
+        return Err(term.stop(format!(
+            "ranks that had one offset in the file on descriptor {} have moved, and would each go on from the same place; open it \
+             with >>, or use pread and pwrite",
+            file.1
+        )));
+    }
+    Ok(())
 }
 
 /// Logs a record, if the program knows no process id, or one for which it `is_due`.

@@ -195,12 +195,12 @@ impl Descriptors {
     }
 
     /// Opens and locks them all. The runtime's `own` descriptors are moved out of their way. What the original had inherited, the copy
-    /// inherits too if it `is_same_command` that has started it. Gives the mapped files that are copies, each with its old
+    /// inherits too unless some `other_command` had started that. Gives the mapped files that are copies, each with its old
     /// inode and its new.
     pub fn restore(
         &self,
         own: &mut [RawFd],
-        is_same_command: bool,
+        other_command: Option<&str>,
         known: &KnownCopies,
     ) -> io::Result<Vec<(OsString, [u64; 2])>> {
         inherited::note();
@@ -212,7 +212,7 @@ impl Descriptors {
             *number = lift(*number)?.into_raw_fd();
         }
         let streams = [lift(0)?, lift(1)?, lift(2)?];
-        let extras = inherited::extras().into_iter().filter(|_| is_same_command);
+        let extras = inherited::extras().into_iter().filter(|_| other_command.is_none());
         let extras = extras.map(|(number, _)| Ok((number, aside(borrow(number))?)));
         let extras: BTreeMap<_, _> = extras.collect::<io::Result<_>>()?;
         // The program's standard error may not be open yet.
@@ -240,10 +240,15 @@ impl Descriptors {
                 Source::SameAs(other) => aside(borrow(*other))?,
                 Source::Path { path, flags, offset, proof, numbers, given, twin } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
+                    let is_shared = is_rank() && !flags.contains(OFlags::APPEND);
+                    let parted = other_command.zip(*given).filter(|_| is_shared);
                     let given =
                         twin.map(borrow).or(given.and_then(|number| extras.get(&number)).map(AsFd::as_fd));
                     let file = reopen(path, *flags, *offset, given).map_err(explain)?;
                     let now = fstat(&file)?;
+                    if let Some((command, number)) = parted {
+                        inherited::note_parted(now.st_ino, command, number);
+                    }
                     if let Proof::Identity(old, _) = proof
                         && Identity::of(file.as_fd())? != *old
                     {

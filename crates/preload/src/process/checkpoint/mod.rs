@@ -222,12 +222,12 @@ fn come_back(
     };
     let known = proofs::KnownCopies { is_resumed: inherited::is_resumed_by(&command), put_back };
     inodes::learn(control);
-    let is_same_command = inherited::note_command(command);
+    let other_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // Closing their files would drop the record locks that the descriptors are about to take.
     let viewed = views.map_or(Ok(Vec::new()), mappings::Saved::restore);
     // The first number in a line's description is no descriptor.
-    let restored = descriptors.restore(&mut numbers[1..], is_same_command, &known);
+    let restored = descriptors.restore(&mut numbers[1..], other_command.as_deref(), &known);
     let restored = restored.and_then(|copies| Ok([copies, viewed?].concat()));
     let copies =
         restored.and_then(|copies| surroundings.restore().map(|()| copies)).unwrap_or_else(|error| {

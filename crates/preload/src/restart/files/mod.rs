@@ -7,6 +7,7 @@ mod claims;
 mod line;
 mod listings;
 mod looks;
+mod offsets;
 mod own_output;
 pub mod process_id;
 mod sleeps;
@@ -48,6 +49,7 @@ static READERS: AtomicU64 = AtomicU64::new(0);
 impl SystemCall {
     /// Makes it, from where it is not trapped.
     pub fn make(self) -> Result<usize, Errno> {
+        offsets::before(self);
         let make = |call: Self| {
             let result = if needs_care(call) || call.sleeps() { make(call) } else { call.make_raw() };
             looks::note_wait(call, result);
@@ -68,6 +70,7 @@ pub fn concerns(call: SystemCall) -> bool {
     needs_care(call)
         || is_walk(call)
         || looks::concerns(call)
+        || offsets::concerns(call)
         || own_output::concerns(call)
         || signalfd::concerns(call)
         || inodes::concerns(call)
