@@ -338,6 +338,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Unknown code](1320-unknown-code.md)
 - [Trusted libraries](1321-trusted-libraries.md)
 - [Detours in other files' locks](1810-detours-in-other-files-locks.md)
+- [`volatile` that compilers hide](1811-volatile-that-compilers-hide.md)
 - [Outages and lossy links under `restart`](1330-outages-and-lossy-links.md)
 - [A mapped file is the kernel's, or the job's](1340-a-mapped-file-is-the-kernels-or-the-jobs.md)
 - [Watching a mapped file](1341-watching-a-mapped-file.md)
@@ -352,6 +353,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [A `signalfd` shows a signal once](1460-a-signalfd-shows-a-signal-once.md)
 - [Signals that ask for an end](1740-signals-that-ask-for-an-end.md)
 - [Stores reach a mapped file before any sign](1741-signs.md)
+- [Tripwires](1830-tripwires.md)
 - [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)
 - [Whose SIGTERM it is](1372-whose-sigterm.md)
 - [Output that stays a file](1373-output-that-stays-a-file.md)
@@ -361,3 +363,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [One table of system calls](1382-one-table-of-system-calls.md)
 - [Tokens for files](1730-tokens-for-files.md)
 - [One deed for each call](1731-one-deed-for-each-call.md)
+- [Ranks get `release` by default](1820-release-for-ranks.md)
+- [A rank's thread that waits makes way](1821-a-wait-makes-way.md)

@@ -203,6 +203,117 @@ fn nor_does_it_wait_for_the_reader_of_the_output() {
     assert_nothing_left(&sandbox);
 }
 
+fn with_answers() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/answers.c", &[]);
+    sandbox
+}
+
+fn terminate_when_ready(job: [Running; 1]) -> lockclock_tests::Finished {
+    await_lines(&job, "ready\n", 1);
+    let [job] = job;
+    signal(job.pid(), Signal::TERM);
+    job.finish()
+}
+
+#[test]
+fn it_ends_a_program_whose_main_has_exited_or_blocked_it() {
+    let sandbox = with_answers();
+    for way in ["exits", "blocks"] {
+        let finished = terminate_when_ready([start(&sandbox, &format!("-- ./answers {way}"))]);
+        assert_eq!(finished.status.code(), Some(143), "{way}");
+    }
+}
+
+#[test]
+fn a_thread_that_saves_and_restores_an_action_keeps_mains_newer_handler() {
+    let sandbox = with_answers();
+    assert_eq!(terminate_when_ready([start(&sandbox, "-- ./answers restores")]).status.code(), Some(42));
+}
+
+#[test]
+fn a_handler_that_exits_does_not_wait_for_the_reader_of_the_output() {
+    let sandbox = with_answers();
+    sandbox.shell("mkfifo pipe").finish().success();
+    for way in ["main-prints", "main-prints-in-company", "prints"] {
+        let job = sandbox.shell(&format!("exec ./lockclock run -- ./answers {way} 1<> pipe"));
+        sandbox.shell("head -c 1000000 pipe > /dev/null").finish().success();
+        signal(job.pid(), Signal::TERM);
+        assert_eq!(job.finish().status.code(), Some(42), "{way}");
+    }
+}
+
+#[test]
+fn a_ctrl_c_during_system_ends_only_the_shell() {
+    let sandbox = with_answers();
+    for way in ["main-system", "system"] {
+        let job = [start(&sandbox, &format!("-- ./answers {way}"))];
+        await_lines(&job, "shell\n", 1);
+        kill(&sandbox, "INT", &format!("-{}", job[0].pid()));
+        // That follows the command's copy of the first.
+        let finished = terminate_when_ready(job);
+        assert_eq!((finished.status.code(), &*finished.stdout), (Some(42), "2\n"), "{way}");
+    }
+}
+
+#[test]
+fn a_child_that_stops_itself_before_its_exec_stops_the_job() {
+    assert!(
+        with_answers().run("run -- ./answers stops").failure().contains("its child waited for something")
+    );
+}
+
+#[test]
+fn a_job_is_resumed_from_before_the_ctrl_c_that_it_has_answered() {
+    let sandbox = with_answers();
+    let options = "--on-failure restart --data saved --checkpoint-every 100ms";
+    let job = start(&sandbox, &format!("--name {} {options} -- ./answers tidies", sandbox.job_name()));
+    let count = || await_workers(&sandbox, 1)["restart"]["checkpoints"].as_u64().unwrap_or(0);
+    eventually("a checkpoint", || (job.stderr().contains("ready\n") && count() > 0).then_some(()));
+    signal(job.pid(), Signal::INT);
+    let before = count();
+    eventually("the next to be due", || {
+        (job.stderr().contains("SIGINT") || count() > before + 9).then_some(())
+    });
+    fs::write(sandbox.path("tidy"), "").unwrap();
+    assert_eq!(job.finish().status.code(), Some(3));
+    fs::write(sandbox.path("stop"), "").unwrap();
+    start(&sandbox, &format!("{options} --resume -- ./answers tidies")).finish().success();
+}
+
+#[test]
+fn sigterm_ends_a_job_that_waits_out_an_outage() {
+    let sandbox = with_answers();
+    let options = format!("--name {} --on-failure restart", sandbox.job_name());
+    let job = [sandbox.shell(&format!("exec ./lockclock run {options} -- ./answers main"))];
+    await_lines(&job, "ready\n", 1);
+    let status = await_workers(&sandbox, 1);
+    let node = |index: usize| status["nodes"][index]["pid"].as_u64().unwrap() as u32;
+    for other in [node(1), node(2)] {
+        kill(&sandbox, "STOP", &format!("$(awk '/^PPid/ {{print $2}}' /proc/{other}/status) {other}"));
+    }
+    eventually("the first machine to notice", || (!is_alive(node(0))).then_some(()));
+    assert_eq!(terminate_when_ready(job).status.code(), Some(143));
+}
+
+#[test]
+fn a_job_that_outlives_the_reader_of_its_output_does_not_end_with_0() {
+    let sandbox = with_programs();
+    sandbox.shell("mkfifo pipe").finish().success();
+    for prefix in ["", "nohup"] {
+        let reader = sandbox.shell("exec cat pipe");
+        let job = [sandbox.shell(&format!("exec {prefix} ./lockclock run -- ./asked > pipe"))];
+        await_lines(&job, "ready\n", 1);
+        signal(job[0].pid(), Signal::HUP);
+        await_lines(&job, "asked\n", 1);
+        signal(reader.pid(), Signal::KILL);
+        reader.finish();
+        fs::write(sandbox.path("stop"), "").unwrap();
+        assert_eq!(job.map(|it| it.finish().status.code()), [Some(141)]);
+        fs::remove_file(sandbox.path("stop")).unwrap();
+    }
+}
+
 #[test]
 fn a_second_ctrl_c_ends_the_job_and_leaves_nothing() {
     let sandbox = with_programs();

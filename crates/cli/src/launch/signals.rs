@@ -3,20 +3,18 @@
 //! They are meant for the program, so each is passed on. Three of them, SIGHUP, SIGINT and SIGTERM, also ask for an end.
 //! Where no program is there to answer one, it *interrupts* this process, which kills all that it has started:
 //!
-//! - The program has not begun, or has ended.
+//! - The program has not begun, or has ended, or is not brought back soon.
 //! - This process serves one machine, and the rest of the job has had no such signal. That machine is shutting down.
 //! - It is a second Ctrl-C, or SIGQUIT.
 
 use super::event::Interrupted;
 use crate::threads;
+use lockclock_sys::descriptor::{is_output_full, widen_output};
 use lockclock_sys::user_signal::{self, DELAY, UserSignal, is_ignored};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::low_level::emulate_default_handler;
 use std::collections::BTreeMap;
-use std::io;
-use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -29,6 +27,8 @@ const NEWS_DELAY: Duration = Duration::from_secs(1);
 const SPREAD: Duration = Duration::from_secs(10);
 /// How long a program counts as answering a signal. Another SIGINT within that time is a second Ctrl-C.
 const ANSWERING: Duration = Duration::from_secs(60);
+/// How long one waits for the job to go back. Slurm kills after 30 s.
+const ABSENCE: Duration = Duration::from_secs(20);
 
 /// How far the program has come.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub enum Stage {
     #[default]
     NotBegun,
     Running,
+    /// The job is going back, or waits until it can.
+    Absent,
     /// With this status.
     Ended(i32),
 }
@@ -63,6 +65,7 @@ struct State {
     received: BTreeMap<i32, (UserSignal, Instant)>,
     /// When each was last known to be for the whole job.
     for_job: BTreeMap<i32, Instant>,
+    first_for_job: BTreeMap<i32, Instant>,
     /// How many may yet interrupt this process, or have.
     undecided: usize,
 }
@@ -89,11 +92,20 @@ fn comes_true(patience: Duration, holds: impl Fn(&State) -> bool) -> bool {
         .timed_out()
 }
 
-/// Whether a write to standard output or standard error would wait for its reader.
-pub fn is_full() -> bool {
-    [io::stdout().as_fd(), io::stderr().as_fd()]
-        .iter()
-        .any(|stream| poll(&mut [PollFd::new(stream, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0))
+/// Lets a program answer a signal, and the command end with it, though nobody reads their output. Natively the program could not
+/// have written what is on its way, so that is left to the kernel. A thread's handler runs only once its write is done.
+fn make_room() {
+    const FOR_ANSWER: usize = 256 << 10;
+    /// The most that Linux allows by default.
+    const FOR_END: usize = 1 << 20;
+    while !comes_true(PATIENCE, |state| matches!(state.stage, Stage::Ended(_))) {
+        if !is_asked_to_end() {
+            return;
+        } else if is_output_full() {
+            widen_output(FOR_ANSWER);
+        }
+    }
+    widen_output(FOR_END);
 }
 
 /// If `SIGCHLD` were left ignored, the kernel would reap nodes and workers, and nobody would learn how they ended.
@@ -131,6 +143,16 @@ pub fn follow_head() {
     attend(Scope::Machine, drop, drop);
 }
 
+/// Says how far the program has come in an incarnation, unless a later one has been heard of.
+pub fn note_stage_in(incarnation: u32, stage: Stage) {
+    static LATEST: Mutex<u32> = Mutex::new(0);
+    let mut latest = LATEST.lock().expect("a panic aborts");
+    if incarnation >= *latest {
+        *latest = incarnation;
+        note_stage(stage);
+    }
+}
+
 /// Says how far the program has come.
 pub fn note_stage(stage: Stage) {
     let before = std::mem::replace(&mut state().stage, stage);
@@ -142,7 +164,7 @@ pub fn note_stage(stage: Stage) {
         // Natively a program that a signal has killed does not wait for the reader of its output.
         threads::spawn(move || {
             while !comes_true(PATIENCE, |state| state.stage != stage) {
-                if is_full() {
+                if is_output_full() {
                     return interrupt(signal);
                 }
             }
@@ -172,7 +194,19 @@ pub fn note_begun() {
 
 /// Says that the whole job has been sent this signal.
 pub fn note_for_job(signal: i32) {
-    change(|state| _ = state.for_job.insert(signal, Instant::now()));
+    change(|state| {
+        state.for_job.insert(signal, Instant::now());
+        state.first_for_job.entry(signal).or_insert_with(Instant::now);
+    });
+}
+
+/// Whether the program has yet to outlive the first Ctrl-C or hangup. Resumed from its answer to that, it would only end again.
+pub fn may_be_ending() -> bool {
+    /// SIGHUP more often means something else.
+    const SECONDS: [(i32, u64); 2] = [(SIGINT, 3600), (SIGHUP, 600)];
+    SECONDS.into_iter().filter(|&(signal, _)| !is_idle_hangup(signal)).any(|(signal, seconds)| {
+        state().first_for_job.get(&signal).is_some_and(|came| came.elapsed().as_secs() < seconds)
+    })
 }
 
 /// Waits while this machine may be shutting down, and for ever if it is. What its workers make of that must not be committed.
@@ -187,7 +221,22 @@ pub fn cause_of(status: i32) -> Option<i32> {
 
 /// Whether the program may be answering a signal that has asked for an end.
 pub fn is_asked_to_end() -> bool {
-    state().received.values().any(|(_, came)| came.elapsed() < ANSWERING)
+    state().received.iter().any(|(&signal, (_, came))| came.elapsed() < ANSWERING && !is_idle_hangup(signal))
+}
+
+/// Whether a signal is SIGHUP under `nohup`.
+fn is_idle_hangup(signal: i32) -> bool {
+    signal == SIGHUP && is_ignored(signal)
+}
+
+/// Interrupts this process if the program stays absent while it should be answering a signal. Nobody waits for the answer to a hangup.
+fn await_answer(signal: i32) {
+    while signal != SIGHUP && is_asked_to_end() && comes_true(ANSWERING, |state| state.stage == Stage::Absent)
+    {
+        if !comes_true(ABSENCE, |state| state.stage != Stage::Absent) {
+            interrupt(signal);
+        }
+    }
 }
 
 /// To be called when the job's input has ended. A signal for its producer too must reach the program first, as it does natively.
@@ -212,6 +261,8 @@ fn take(signal: UserSignal) {
         Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
         _ => {
             change(|state| state.undecided += 1);
+            threads::spawn(make_room);
+            threads::spawn(move || await_answer(number));
             threads::spawn(move || {
                 let has_ended = matches!(state().stage, Stage::Ended(_));
                 if !reaches_job(signal) {
