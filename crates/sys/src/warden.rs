@@ -123,6 +123,8 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
+    /// A child is about to run in this directory, with these arguments. Answered by a lease.
+    Command(OsString, Vec<OsString>),
     /// With `--data`: this thread is about to start a child. Answered by a lease.
     Spawning(i32),
     /// The process with this id has sent SIGTERM, or is an ancestor of that. Answered by [`ToWorker::Descends`].

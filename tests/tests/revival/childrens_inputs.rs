@@ -30,3 +30,20 @@ fn one_that_came_while_a_child_ran_is_not_read_again_once_it_is_edited() {
 fn one_that_a_child_makes_again_is() {
     assert_eq!(finish(play("", "remade")).success(), "1500\n");
 }
+
+#[test]
+fn one_that_a_command_has_named_must_be_the_same() {
+    let ways = ["popen", "system", "spawn", "fork"].map(|how| ("", how));
+    for (options, how) in ways.into_iter().chain([("--ranks 1", "popen"), ("--ranks 1", "spawn")]) {
+        let play = play(options, how);
+        fs::write(play.sandbox.path("model"), "3000").unwrap();
+        play.assert_cannot_go_back("model has changed");
+    }
+}
+
+#[test]
+fn a_commands_outputs_need_not_be() {
+    let play = play("", "popen");
+    play.sandbox.shell("echo more | tee -a copy errors").finish().success();
+    assert_eq!(finish(play).success(), "1500\n");
+}

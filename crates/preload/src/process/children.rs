@@ -14,6 +14,7 @@ use crate::base::{layout, locales, signals, stack, unlisted_children};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::remote::mapped;
+use crate::restart::files;
 use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
@@ -159,8 +160,9 @@ interposers! {
     fn [fork]() -> pid_t where in_program() => fork_handlers::around(|| fork_for_program(None));
     fn [system](command: *const c_char) -> c_int as real => {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
-        let run = move || real(command.as_deref().map_or(null(), CStr::as_ptr));
-        unlisted_children::counting(|| delivery::ignoring_interrupts(|| running_shell(run)))
+        let command = command.as_deref().map_or(null(), CStr::as_ptr);
+        let run = move || real(command);
+        unlisted_children::counting(|| delivery::ignoring_interrupts(|| running_shell(command, run)))
     };
     fn [posix_spawn, posix_spawnp](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
@@ -175,7 +177,8 @@ interposers! {
             let actions = actions.as_ref().map_or(null(), from_ref);
             let attributes = attributes.as_ref().map_or(null(), from_ref);
             let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
-            (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
+            let start = || real(&mut started, path.as_ptr(), actions, attributes, arguments, environment);
+            (files::with_command(arguments, start), started)
         });
         if status == 0 {
             child.as_mut().into_iter().for_each(|child| *child = started);

@@ -106,7 +106,7 @@ interposers! {
         => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| after_fopen(streams::opening(|| real(path, mode)), path, mode)));
     fn [popen](command: Text, mode: Text) -> Stream as real => {
         unlisted_children::add();
-        let stream = with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
+        let stream = with_private(command, |command| streams::opening(|| running_shell(command, || real(command, mode))));
         if stream.is_null() {
             unlisted_children::remove();
         }

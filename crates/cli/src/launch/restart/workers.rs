@@ -233,6 +233,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let before = term.with(|state| state.logic.heritage.as_ref()?.undo.drawn_before(now))?;
                 warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
+            FromWorker::Command(directory, arguments) => {
+                recorder.lock().expect("a panic aborts").note_command(pid, directory.as_ref(), &arguments);
+                grant()?;
+                settle_looks()?
+            }
             FromWorker::Spawning(thread) => {
                 term.with(|state| state.run.workers.lineage.clone())?.follow(thread);
                 grant()?

@@ -35,6 +35,7 @@ use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL};
 use rustix::fs::{AtFlags, FileType, fstat, statat};
 use rustix::io::Errno;
+use std::cell::Cell;
 use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::AtomicU64;
@@ -45,6 +46,11 @@ static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
 
 /// The threads that are reading standard input.
 static READERS: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    /// The arguments of the child that this thread is about to start, if they are known.
+    static COMMAND: Cell<*const *const c_char> = const { Cell::new(std::ptr::null()) };
+}
 
 impl SystemCall {
     /// Makes it, from where it is not trapped.
@@ -266,6 +272,12 @@ pub fn after_stores(file: RawFd) -> Result<(), Errno> {
 pub fn before(change: Change) {
     if is_active() {
         if matches!(change, Change::Spawn) {
+            // SAFETY: `with_command` has yet to return.
+            if let Some(arguments) =
+                unsafe { COMMAND.take().as_ref().map(|it| crate::base::program::strings(it)) }
+            {
+                before_command(b".", arguments.map(std::ffi::CStr::to_bytes));
+            }
             effects::note_spawning();
             if termination::adjourns() {
                 tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
@@ -277,6 +289,28 @@ pub fn before(change: Change) {
         runtime::privately(|| announce(change));
         hold_lease();
     }
+}
+
+/// To be told of a child's arguments, which must be private, and of the directory in which it is to run.
+pub fn before_command<'a>(directory: &[u8], arguments: impl Iterator<Item = &'a [u8]>) {
+    let text = |bytes| std::ffi::OsStr::from_bytes(bytes).to_owned();
+    if is_active() {
+        let tell =
+            || tell_warden(&FromWorker::Command(text(directory), arguments.map(|it| text(it)).collect()));
+        runtime::on_private_stack(|| runtime::privately(tell));
+    }
+}
+
+/// Runs a function of libc's that starts a child. The warden hears of its arguments just before its [`Change::Spawn`], and so never
+/// from a process that a rank has forked.
+///
+/// # Safety
+/// They must be a private list of strings.
+pub unsafe fn with_command<R>(arguments: *const *const c_char, start: impl FnOnce() -> R) -> R {
+    COMMAND.set(arguments);
+    let result = start();
+    COMMAND.take();
+    result
 }
 
 /// To be told before the loader opens a library for the program, which going back would load again.

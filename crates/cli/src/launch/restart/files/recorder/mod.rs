@@ -1,6 +1,7 @@
 //! Finding what the undo log must have before each change on one machine.
 
 mod bursts;
+mod commands;
 mod contents;
 mod looks;
 mod readings;
@@ -90,6 +91,7 @@ pub struct Recorder {
     unstashed_bytes: u64,
     pub stashes: Stashes,
     has_spawned: bool,
+    named: commands::Named,
     has_noted_given: bool,
     lacks_names_since: Option<SystemTime>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
@@ -132,11 +134,12 @@ impl Recorder {
         let looks = self.looks.next(last == self.interval);
         let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
-        let to_be_remade = std::mem::take(&mut self.to_be_remade);
+        let (to_be_remade, named) = (std::mem::take(&mut self.to_be_remade), std::mem::take(&mut self.named));
         *self = Self {
             looks,
             sections,
             to_be_remade,
+            named,
             ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
         };
         self.stashes.data = data;
@@ -423,7 +426,7 @@ impl Recorder {
                 self.lacks_names_since.get_or_insert_with(SystemTime::now);
                 self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
             }
-            Change::Reaped => {}
+            Change::Reaped => self.note_childrens_inputs(worker, pid),
             Change::InheritedOffset(file) => {
                 fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
             }

@@ -145,7 +145,7 @@ impl Recorder {
         self.note_version(worker, unresolved(pid, name).unwrap_or(target.into()), target);
     }
 
-    fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
+    pub(super) fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
         if let Some(left) = self.to_be_remade.remove(target)
             && versions::version_of(target).is_some_and(|now| now.stamp == left.stamp)
         {
