@@ -273,9 +273,8 @@ pub fn before(change: Change) {
     if is_active() {
         if matches!(change, Change::Spawn) {
             // SAFETY: `with_command` has yet to return.
-            if let Some(arguments) =
-                unsafe { COMMAND.take().as_ref().map(|it| crate::base::program::strings(it)) }
-            {
+            let command = unsafe { COMMAND.take().as_ref().map(|it| crate::base::program::strings(it)) };
+            if let Some(arguments) = command {
                 before_command(b".", arguments.map(std::ffi::CStr::to_bytes));
             }
             effects::note_spawning();
@@ -292,11 +291,10 @@ pub fn before(change: Change) {
 }
 
 /// To be told of a child's arguments, which must be private, and of the directory in which it is to run.
-pub fn before_command<'a>(directory: &[u8], arguments: impl Iterator<Item = &'a [u8]>) {
+pub fn before_command<'a>(directory: &'a [u8], arguments: impl Iterator<Item = &'a [u8]>) {
     let text = |bytes| std::ffi::OsStr::from_bytes(bytes).to_owned();
     if is_active() {
-        let tell =
-            || tell_warden(&FromWorker::Command(text(directory), arguments.map(|it| text(it)).collect()));
+        let tell = || tell_warden(&FromWorker::Command(text(directory), arguments.map(text).collect()));
         runtime::on_private_stack(|| runtime::privately(tell));
     }
 }

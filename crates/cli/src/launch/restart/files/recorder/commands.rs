@@ -53,5 +53,7 @@ impl Recorder {
                 self.note_version(worker, path, &target);
             }
         }
+        // The worker does not know of these readings, and would not wait for them before it prints.
+        self.records.append(&mut self.unsent);
     }
 }
