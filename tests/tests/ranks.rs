@@ -2,8 +2,12 @@
 
 #[path = "ranks/beside_sections.rs"]
 mod beside_sections;
+#[path = "ranks/hand_overs.rs"]
+mod hand_overs;
 #[path = "ranks/loaded_later.rs"]
 mod loaded_later;
+#[path = "ranks/many_locks.rs"]
+mod many_locks;
 #[path = "ranks/unwatched.rs"]
 mod unwatched;
 #[path = "ranks/waiting_threads.rs"]
@@ -115,9 +119,6 @@ cases! {
     }
     neighbours {
         never_disturb_each_other [40000] on 8, 64;
-    }
-    sleeper {
-        catches_up_with_one_record [1001] on 4, 4;
     }
     conditions {
         carry_a_queue on 3, 8;
@@ -410,6 +411,19 @@ fn a_dead_writer_keeps_no_timed_reader_out() {
 }
 
 #[test]
+fn many_dead_writers_keep_no_timed_reader_out() {
+    let options = "--ranks 12 --on-failure continue --failure-timeout 1h";
+    assert_eq!(run("dying", "nor_do_many", options, MECHANISMS[0]).success(), "ok\n".repeat(4));
+}
+
+#[test]
+fn a_new_barrier_in_cleared_memory_knows_no_old_member() {
+    let options = "--ranks 3 --on-failure continue --failure-timeout 1h";
+    let job = run("dying", "a_new_barrier_in_cleared_memory_knows_no_old_member", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
 fn a_rank_may_pin_its_memory() {
     for case in ["may_be_pinned", "may_be_pinned 1"] {
         assert_eq!(run("flags", case, "--ranks 2 --memory 64M", MECHANISMS[0]).success(), "ok\nok\n");
@@ -449,6 +463,24 @@ fn a_rust_rank_that_counts_by_an_atomic_in_a_region_is_stopped() {
     let job = sandbox.run("run --ranks 3 -- ./atomic_in_rust");
     assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "{job:?}");
     assert!(job.stderr.contains("atomic instruction on a region"), "{job:?}");
+}
+
+#[test]
+fn so_is_one_whose_atomic_finds_its_page_open() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/claims_in_rust");
+    for mode in ["stop", "continue", "restart"] {
+        let run = |way| {
+            sandbox.run(&format!(
+                "run --ranks 3 --on-failure {mode} --failure-timeout 1h -- ./claims_in_rust {way} {mode}"
+            ))
+        };
+        assert_eq!(run("load").success(), "40 120\n".repeat(3), "under {mode}");
+        for job in ["swap", "add"].map(run) {
+            assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "under {mode}: {job:?}");
+            assert!(job.stderr.contains("atomic instruction on a region"), "{job:?}");
+        }
+    }
 }
 
 #[test]

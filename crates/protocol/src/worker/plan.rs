@@ -165,15 +165,12 @@ impl Worker {
                 self.plan_comparison();
                 self.then(Step::Publish(None));
             }
-            Call::PublishSection(lock) | Call::PublishInitialiser(lock) if !self.holds(lock) => {
+            Call::PublishSection(lock) | Call::LeaveToOuter(lock) | Call::Cut(lock) if !self.holds(lock) => {
                 return Err(Refusal::NotHeld);
             }
-            Call::PublishInitialiser(lock)
-                if self.writes.section(lock).is_some_and(|it| it.builds_on_outer) =>
-            {
-                self.steps.extend([Step::Compare, Step::LeaveToOuter(lock)]);
-            }
-            Call::PublishSection(lock) | Call::PublishInitialiser(lock) => {
+            Call::LeaveToOuter(lock) => self.steps.extend([Step::Compare, Step::LeaveToOuter(lock)]),
+            Call::Cut(lock) => self.plan_cut(lock),
+            Call::PublishSection(lock) => {
                 self.plan_comparison();
                 self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
             }
@@ -192,11 +189,11 @@ impl Worker {
     }
 
     /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns. A page that
-    /// was still open then would have to be looked at again, at the acquire and at the unlock.
+    /// was still open then would have to be looked at again, at the acquire and at the unlock. But no publication heeds a deadline.
     fn plan_lock(&mut self, lock: LockId) {
         let publishes = self.consistency == Consistency::Release || self.publishing.contains(&lock);
         self.plan_comparison();
-        if publishes && !self.writes.in_section() {
+        if publishes && !self.writes.in_section() && !self.has_deadline {
             self.steps.extend([Step::Close, Step::Publish(Some(lock))]);
         }
         planted::bug!(TeamNotPublished => self.meetings.must_publish = false);
@@ -218,6 +215,7 @@ impl Worker {
         }
         let ending = if is_programs { Ending::Unlock } else { Ending::UnlockOwn };
         self.then(Step::Release { lock, ending });
+        self.plan_end_of_cuts(lock);
     }
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.

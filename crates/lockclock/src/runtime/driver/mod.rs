@@ -228,6 +228,14 @@ impl Driver {
         self.worker.has_private_stores(&self.memory)
     }
 
+    pub fn has_unpublished(&self) -> bool {
+        self.worker.has_unpublished(&self.memory)
+    }
+
+    pub fn may_have_news(&mut self) -> bool {
+        self.worker.may_have_news(&mut self.memory)
+    }
+
     pub fn privately_stored(&self) -> PageMap {
         self.worker.privately_stored(&self.memory)
     }
@@ -476,6 +484,7 @@ impl Driver {
             self.worker.expect_bystanders();
         }
         self.worker.set_exempt(inside::is_store_exempt() && matches!(call, Call::Touch { .. }));
+        self.worker.expect_deadline(deadline.is_some());
         self.worker.begin(call, &mut self.memory);
     }
 

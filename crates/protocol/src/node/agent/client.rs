@@ -118,10 +118,12 @@ pub(crate) struct Client {
     pub held_back: BTreeSet<Page>,
     /// Its unlock has written, so every barrier that follows must show that.
     pub is_promised: bool,
-    /// One of its open sections is saved in part. If it leaves in good order, it has barred that lock.
+    /// One of its open sections is saved in part. If it leaves in good order a job that does not outlive it, it has barred that lock.
     pub has_cut_section: bool,
     /// The ticks for which it has waited for a lock or a signal, once a worker has died.
     pub slept: u32,
+    /// Those with which its next wait for a signal begins. Waits that end by their deadlines add up.
+    pub slept_in_vain: u32,
     /// The bytes of its own stack in the release that is being saved.
     pub frames: Changes,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
@@ -129,6 +131,8 @@ pub(crate) struct Client {
     pub oldest: Option<Stamp>,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
+    /// Its time when it last unlocked its only lock. That becomes its floor at its next acquire, when the release has been taken.
+    pub left_sections: Stamp,
     /// How its process ended, and whether the registry has been sent that.
     pub exit: Option<Exit>,
     pub exit_sent: bool,
@@ -149,6 +153,13 @@ impl Client {
             (&Task::Answer(Question::Barrier(barrier)), _) | (_, Some((barrier, None))) => Some(barrier),
             _ => None,
         }
+    }
+
+    /// It has left a condition variable's queue.
+    pub fn end_wait(&mut self, wait: WaitId) -> Outcome {
+        let outcome = self.waiter.end_wait(wait);
+        self.slept_in_vain = if outcome.is_ok() { 0 } else { self.slept.min(LONG_SLEEP - 1) };
+        outcome
     }
 
     /// It is about to be answered.
