@@ -123,6 +123,8 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
+    /// A child is about to run in this directory, with these arguments. Answered by a lease.
+    Command(OsString, Vec<OsString>),
     /// With `--data`: this thread is about to start a child. Answered by a lease.
     Spawning(i32),
     /// The process with this id has sent SIGTERM, or is an ancestor of that. Answered by [`ToWorker::Descends`].
@@ -142,6 +144,9 @@ pub enum FromWorker {
     Drawn(RawFd, bool),
     /// It is about to begin. Answered by [`ToWorker::DrawnBefore`].
     AskDrawn(RawFd),
+    /// It is about to go on from its offset in the file that this command had given it under that number, and which it has since
+    /// opened for itself. Answered by a lease.
+    Parted(String, RawFd),
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.
