@@ -149,6 +149,18 @@ fn a_pointer_to_a_trusted_copy_of_an_inline_function_makes_the_job_strict_only_i
     assert_strict(run(&["-DREAD=in_data", "-DIN_DATA=relay"]), "_Z5relayRSt6atomicIiE");
 }
 
+#[test]
+fn trusted_generated_code_loses_no_atomic_addition() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/trust/generated_count.c", &[]);
+    for (mode, status, stdout) in [("stop", 0, "30\n"), ("continue", 70, "")] {
+        let job = sandbox
+            .run(&format!("run --trust jit --on-failure {mode} --failure-timeout 1h -- ./generated_count"));
+        assert_eq!((job.status.code(), &*job.stdout), (Some(status), stdout), "{job:?}");
+        assert!(job.stderr.contains("generated code has an atomic instruction"), "{job:?}");
+    }
+}
+
 /// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.
 fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
     let sandbox = with_caller();

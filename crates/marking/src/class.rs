@@ -45,6 +45,8 @@ pub enum Unknown {
     },
     /// What the program has generated.
     Generated,
+    /// The same, if it is trusted, but has an atomic instruction. Those are trapped only in files.
+    GeneratedAtomic,
 }
 
 /// Classifies a file by its [verdict](crate::note::verdict) and its `path`. An executable has an `alias` if it was run by way of a link.
@@ -91,6 +93,7 @@ impl fmt::Display for Unknown {
                 write!(text, "{path} gives marked code its unmarked copy of the inline function {symbol}")
             }
             Self::Generated => write!(text, "generated code is neither marked nor trusted"),
+            Self::GeneratedAtomic => write!(text, "generated code has an atomic instruction"),
             Self::Parts(path, parts) => {
                 let Unmarked { input, reason } = &parts[0];
                 let others = match parts.len() - 1 {
@@ -127,6 +130,7 @@ impl Unknown {
         };
         let (rebuild, name) = match self {
             Self::Generated => ("compile it ahead of time", GENERATED.into()),
+            Self::GeneratedAtomic => return "compile it ahead of time with `lockclock cc`".into(),
             Self::InlineCopy { symbol, .. } => ("rebuild it", symbol.clone()),
             Self::Parts(_, parts) if parts.len() <= MAX_NAMES => ("rebuild it", inputs(parts).join(",")),
             Self::File(path) | Self::Parts(path, _) => ("rebuild it", own_name(path)),

@@ -3,7 +3,7 @@
 //! A checkpoint keeps each mapping's protection, so a copy of the process has the same gates closed.
 
 use super::{files, generated};
-use crate::base::context::ProcessWide;
+use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::image::{self, Object};
 use crate::base::stop;
 use lockclock::runtime;
@@ -124,9 +124,9 @@ pub fn replace(files: Vec<(Object, Option<Unknown>)>) {
     });
 }
 
-/// To be called once memory may have been made executable.
+/// To be called once memory may have been made executable. A thread's is searched even if it is trusted.
 pub fn note_generated() {
-    if !files::policy().trusts_generated() {
+    if ACTIVE.get() || !files::policy().trusts_generated() {
         GATES.with(|gates| gates.has_open_generated = true);
     }
 }
@@ -144,7 +144,7 @@ pub fn at(address: usize) -> Option<Gate> {
     GATES.with(|gates| {
         let code = match gates.files.iter().find(|file| file.has(address)) {
             Some(file) => file.code.clone(),
-            None => gates.generated.get(&address).map(|_| Some(Unknown::Generated))?,
+            None => gates.generated.get(&address).map(|_| Some(generated::doubt()))?,
         };
         Some(Gate { code, closings: gates.closings })
     })
@@ -152,6 +152,15 @@ pub fn at(address: usize) -> Option<Gate> {
 
 pub fn open(address: usize) {
     GATES.with(|gates| gates.open(address));
+}
+
+/// The same for generated code that needs no gate, until more is generated.
+pub fn open_harmless(address: usize) {
+    GATES.with(|gates| {
+        let had_open = gates.has_open_generated;
+        gates.open(address);
+        gates.has_open_generated = had_open;
+    });
 }
 
 /// Opens the file at `address`, if there is one. It passed for generated code while it was being mapped, as do the modules that libc loads.

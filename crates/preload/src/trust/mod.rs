@@ -21,7 +21,7 @@ use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_c
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{image, trampolines};
 use company::Role;
-use libc::{REG_ERR, REG_RSP, c_int, ucontext_t};
+use libc::{REG_ERR, REG_RIP, REG_RSP, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
 use lockclock_protocol::job::Mode;
@@ -154,16 +154,19 @@ pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
     let Some(gate) = (register(REG_ERR) & FETCH != 0).then(|| gates::at(address)).flatten() else {
         return false;
     };
-    let stack = register(REG_RSP) as *const usize;
+    let (next, stack) = (register(REG_RIP) as usize, register(REG_RSP) as *const usize);
     let is_no_worker = is_child() || !runtime::joined();
     match &gate.code {
         _ if is_no_worker => gates::open(address),
-        Some(Unknown::Generated) if gates::open_if_loaded(address) => {
+        Some(Unknown::Generated | Unknown::GeneratedAtomic) if gates::open_if_loaded(address) => {
             if !ACTIVE.get() {
                 survey();
             }
         }
-        Some(Unknown::Generated) if trampolines::step_over(context) => {}
+        Some(Unknown::GeneratedAtomic) if !generated::has_atomic(next, address) => {
+            gates::open_harmless(address)
+        }
+        Some(Unknown::Generated | Unknown::GeneratedAtomic) if trampolines::step_over(context) => {}
         // SAFETY: that is the thread's stack.
         Some(_) if is_taken_down_by(|| unsafe { stack.read_unaligned() }) => gates::open(address),
         Some(code) if !ACTIVE.get() => strict::refuse(code),
