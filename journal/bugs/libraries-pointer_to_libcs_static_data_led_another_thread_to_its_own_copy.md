@@ -3,5 +3,5 @@
 - **Found by** an independent test of libraries.
 - **Showed as** an empty string for what `qecvt` had given to `main`.
 - **Cause.** Such results are copied to the shared heap for a list of functions, which lacked many.
-- **Fix.** The list was compared with the functions that return a pointer in 40 of libc's headers. It now has the entries of services, protocols, networks, hosts, accounts and mounts, and `nl_langinfo`. `wctype` and a few rare ones are left, and have a case.
+- **Fix.** The list was compared with the functions that return a pointer in 40 of libc's headers. It now has the entries of services, protocols, networks, hosts, accounts and mounts, and `nl_langinfo`. `wctype` and `wctrans`, whose results crashed another thread, give numbers for the standard names. Translated messages are copied too. Mail aliases and GNU's own items of `nl_langinfo` are left.
 - **Test.** `the_entries_that_libc_looks_up_can_be_handed_to_a_thread` in `tests/tests/libraries.rs`.

@@ -232,6 +232,13 @@ fn the_entries_that_libc_looks_up_can_be_handed_to_a_thread() {
     compare_in(&sandbox, "./static_results");
 }
 
+#[test]
+fn so_can_the_file_actions_of_a_child() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/prepared_spawn.c", &[]);
+    compare_in(&sandbox, "./prepared_spawn");
+}
+
 /// A stand-in has the interpreter's two symbols, and the routine of its threads.
 #[test]
 fn a_thread_of_python_3_13_stops_the_job_with_the_reason() {

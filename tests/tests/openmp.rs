@@ -427,3 +427,8 @@ fn a_task_knows_that_it_is_explicit() {
     sandbox.compile("tests/programs/openmp/explicit_tasks.c", &["-fopenmp"]);
     assert_eq!(sandbox.run("run -- ./explicit_tasks").success(), "0 1 0\n");
 }
+
+#[test]
+fn the_format_that_main_sets_describes_every_thread() {
+    Program::new("affinity_format.c").compare("", "").success();
+}

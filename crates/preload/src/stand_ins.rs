@@ -102,8 +102,7 @@ pub fn guard_foreign_locks() {
         let functions = objects.iter().filter(|it| is_libc(it)).flat_map(image::Object::function_extents);
         functions.filter(|(name, _)| TAKING.contains(name)).map(|(_, code)| code).collect()
     });
-    // In a job that restarts, this library has been in front from the start.
-    let Some(shared) = runtime::shared_ranges().next().filter(|_| !is_rank()) else { return };
+    let Some(shared) = runtime::shared_ranges().next() else { return };
     let own = objects.iter().filter(|it| it.is_this_library()).flat_map(image::Object::functions);
     let openmps = BTreeMap::from_iter(own.filter(|(name, _)| is_openmps_lock(name.to_bytes())));
     for file in objects.iter().filter(|it| !it.is_this_library()) {

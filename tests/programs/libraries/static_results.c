@@ -1,16 +1,20 @@
 /* `main` keeps pointers to libc's static data, and a thread reads them. */
-#define _GNU_SOURCE
 #include "../threads/common.h"
 #include <grp.h>
+#include <gshadow.h>
 #include <langinfo.h>
+#include <libintl.h>
 #include <locale.h>
 #include <mntent.h>
 #include <netdb.h>
 #include <netinet/ether.h>
 #include <pwd.h>
 #include <shadow.h>
+#include <sys/stat.h>
+#include <wctype.h>
 
-static const char *digits[2], *day;
+static const char *digits[2], *day, *answer;
+static struct sgrp *staff;
 static struct servent *service;
 static struct protoent *protocol;
 static struct hostent *host;
@@ -19,12 +23,25 @@ static struct group *group;
 static struct spwd *shadow;
 static struct mntent *mount;
 static struct ether_addr *card;
+static wctype_t letters;
+static wctrans_t capitals;
 
 static void *print(void *unused) {
     printf("%s %s %s %s %d\n", digits[0], digits[1], day, host->h_name, host->h_addr[0]);
     printf("%s %s %s %s %d\n", user->pw_name, group->gr_name, shadow->sp_namp, mount->mnt_dir, card->ether_addr_octet[5]);
     if (service && protocol) printf("%s %s %s %d\n", service->s_name, service->s_proto, protocol->p_name, protocol->p_proto);
+    printf("%d %d %x\n", !!iswctype(0xE9, letters), !!iswctype('1', letters), towctrans(0xE9, capitals));
+    printf("%s %s %s\n", staff->sg_namp, staff->sg_mem[0], answer);
     return unused;
+}
+
+static const char *translate_yes(void) {
+    struct { unsigned head[7], texts[2][2]; char bytes[8]; } catalogue = {{0x950412DE, 0, 1, 28, 36}, {{3, 44}, {3, 48}}, "yes\0oui"};
+    mkdir("fr", 0777), mkdir("fr/LC_MESSAGES", 0777);
+    FILE *file = fopen("fr/LC_MESSAGES/survey.mo", "w");
+    fwrite(&catalogue, sizeof catalogue, 1, file), fclose(file);
+    setenv("LANGUAGE", "fr", 1), bindtextdomain("survey", ".");
+    return dgettext("survey", "yes");
 }
 
 int main(void) {
@@ -35,5 +52,7 @@ int main(void) {
     service = getservbyname("ssh", "tcp"), protocol = getprotobyname("udp"), host = gethostbyname2("127.0.0.1", AF_INET);
     user = getpwent(), group = getgrent(), shadow = sgetspent("ann:*:1::::::");
     mount = getmntent(setmntent("/proc/mounts", "r")), card = ether_aton("1:2:3:4:5:6");
+    letters = wctype("alpha"), capitals = wctrans("toupper");
+    staff = sgetsgent("staff:!::ann"), answer = translate_yes();
     finish(start(print, NULL));
 }

@@ -19,6 +19,16 @@ def count() -> None:
     print(kernels.counted(survey), kernels.count_privately())
 
 
+def count_by_libgomps_own() -> None:
+    libgomp, total = ctypes.CDLL("libgomp.so.1"), ctypes.cast(survey, ctypes.POINTER(ctypes.c_int))
+    for _ in range(20):
+        libgomp.omp_set_lock(survey)
+        total[1] += 1
+        libgomp.omp_unset_lock(survey)
+        lockclock.lockclock_barrier()
+    print(total[1])
+
+
 def hand_over() -> None:
     stale = 0
     for step in range(1, 6):

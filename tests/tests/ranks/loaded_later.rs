@@ -19,6 +19,13 @@ fn a_kernels_openmp_locks_and_wide_atomics_keep_other_ranks_out() {
 }
 
 #[test]
+fn so_do_the_locks_that_are_looked_up_in_libgomp() {
+    for job in ["stop", "restart"].into_iter().filter_map(|mode| run_kernels(mode, "count_by_libgomps_own")) {
+        assert_eq!(job.success(), "60\n".repeat(3));
+    }
+}
+
+#[test]
 fn a_kernels_atomic_flag_hands_data_over() {
     for job in ["stop", "continue", "restart"].into_iter().filter_map(|mode| run_kernels(mode, "hand_over")) {
         assert_eq!(job.success(), "0\n".repeat(3));

@@ -74,6 +74,7 @@ pub enum Place {
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,
+    AffinityFormat,
 }
 
 impl Place {

@@ -22,7 +22,8 @@ unsafe extern "C" {
     fn hdestroy_r(table: Pointer);
 }
 
-fn handing<R>(work: impl FnOnce() -> R) -> R {
+/// Runs such a function.
+pub fn handing<R>(work: impl FnOnce() -> R) -> R {
     if in_program() { IS_HANDING.during(work) } else { work() }
 }
 
@@ -53,6 +54,11 @@ interposers! {
     fn [backtrace_symbols](frames: Pointer, count: c_int) -> Pointer as real => handing(|| real(frames, count));
     fn [tsearch](key: Pointer, root: Pointer, order: Pointer) -> Pointer as real => handing(|| real(key, root, order));
     fn [hcreate_r](entries: usize, table: Pointer) -> c_int as real => handing(|| real(entries, table));
+    fn [
+        posix_spawn_file_actions_addopen, posix_spawn_file_actions_addclose, posix_spawn_file_actions_addchdir_np,
+        posix_spawn_file_actions_addfchdir_np
+    ](actions: Pointer, second: usize, third: usize, fourth: usize, fifth: usize) -> c_int as real
+        => handing(|| real(actions, second, third, fourth, fifth));
     /// libc's own table is among its private globals.
     fn [hcreate](entries: usize) -> c_int where in_program() => hcreate_r(entries, TABLE.pointer().cast());
     fn [hsearch](key: Text, data: Pointer, action: c_int) -> Pointer where in_program() => {

@@ -14,6 +14,7 @@ mod sealed;
 pub mod wrappers;
 
 pub use depot::{charge, refund};
+pub use handed::handing;
 
 use crate::base::context::Solo;
 use crate::base::{layout, stop};

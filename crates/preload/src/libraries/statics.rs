@@ -94,13 +94,13 @@ impl Outcome for tm {
 
 /// Each line names a structure, its strings, and its lists of strings.
 macro_rules! entries {
-    ($($type:ty: $($text:ident),+ $([$list:ident])?;)*) => {$(
+    ($($type:ty: $($text:ident),+ $([$list:ident])*;)*) => {$(
         #[allow(clippy::undocumented_unsafe_blocks)]
         impl Outcome for $type {
             unsafe fn share_parts(&mut self) {
                 unsafe {
                     $(share_text(&mut self.$text);)+
-                    $(share_list(&mut self.$list, |text| share_text(text));)?
+                    $(share_list(&mut self.$list, |text| share_text(text));)*
                 }
             }
         }
@@ -114,6 +114,43 @@ entries! {
     servent: s_name, s_proto [s_aliases];
     protoent: p_name [p_aliases];
     mntent: mnt_fsname, mnt_dir, mnt_type, mnt_opts;
+    ShadowGroup: name, password [managers] [members];
+    FileSystem: device, folder, kind, options, access;
+    Terminal: name, command, kind, window, comment;
+}
+
+/// C's `sgrp`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct ShadowGroup {
+    name: *mut c_char,
+    password: *mut c_char,
+    managers: *mut *mut c_char,
+    members: *mut *mut c_char,
+}
+
+/// C's `fstab`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct FileSystem {
+    device: *mut c_char,
+    folder: *mut c_char,
+    kind: *mut c_char,
+    options: *mut c_char,
+    access: *mut c_char,
+    numbers: [c_int; 2],
+}
+
+/// C's `ttyent`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Terminal {
+    name: *mut c_char,
+    command: *mut c_char,
+    kind: *mut c_char,
+    status: c_int,
+    window: *mut c_char,
+    comment: *mut c_char,
 }
 
 #[allow(clippy::undocumented_unsafe_blocks)]
@@ -230,6 +267,9 @@ interposers! {
     fn [getpwnam, getpwuid, fgetpwent](key: usize) -> *mut passwd as real where in_program() => copied(real, key);
     fn [getspnam, getspent, fgetspent, sgetspent](key: usize) -> *mut spwd as real where in_program() => copied(real, key);
     fn [getgrnam, getgrgid, fgetgrent](key: usize) -> *mut group as real where in_program() => copied(real, key);
+    fn [getsgnam, getsgent, fgetsgent, sgetsgent](key: usize) -> *mut ShadowGroup as real where in_program() => copied(real, key);
+    fn [getfsent, getfsfile, getfsspec](key: usize) -> *mut FileSystem as real where in_program() => copied(real, key);
+    fn [getttyent, getttynam](key: usize) -> *mut Terminal as real where in_program() => copied(real, key);
     fn [getmntent](file: usize) -> *mut mntent as real where in_program() => copied(real, file);
     fn [ether_aton](text: usize) -> *mut [c_char; 6] as real where in_program() => copied(real, text);
     fn [getutent, getutid, getutline, getutxent, getutxid, getutxline](key: usize) -> *mut libc::utmpx as real
@@ -261,6 +301,16 @@ interposers! {
     fn [nl_langinfo](item: c_int) -> *mut c_char as real where in_program() && is_posixs_item(item) => {
         let mut text = real(item);
         share_text(&mut text);
+        text
+    };
+    /// So are those of translations. Without one, each gives an argument back.
+    fn [gettext, dgettext, dcgettext, ngettext, dngettext, dcngettext, catgets](
+        first: usize, second: usize, third: usize, fourth: usize, fifth: usize,
+    ) -> *mut c_char as real where in_program() => {
+        let mut text = real(first, second, third, fourth, fifth);
+        if ![first, second, third, fourth].contains(&text.addr()) {
+            crate::base::errors::keeping_error(|| share_text(&mut text));
+        }
         text
     };
     fn [ecvt, fcvt](number: c_double, digits: c_int, point: *mut c_int, sign: *mut c_int) -> *mut c_char as real

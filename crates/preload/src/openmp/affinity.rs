@@ -6,6 +6,8 @@ use super::queries::{
     omp_get_ancestor_thread_num, omp_get_level, omp_get_num_teams, omp_get_num_threads, omp_get_team_num,
     omp_get_thread_num,
 };
+use crate::base::commons::{Place, Record};
+use crate::heap;
 use libc::{c_char, c_int};
 use lockclock::interpose::Next;
 use std::ffi::{CStr, CString};
@@ -16,6 +18,43 @@ type Text = *const c_char;
 static CAPTURE: Next = Next::new("omp_capture_affinity\0");
 static DISPLAY: Next = Next::new("omp_display_affinity\0");
 static GET_FORMAT: Next = Next::new("omp_get_affinity_format\0");
+static GET_FORTRANS_FORMAT: Next = Next::new("omp_get_affinity_format_\0");
+static SET_FORMAT: Next = Next::new("omp_set_affinity_format\0");
+
+/// The format that the program has last set, in the shared heap.
+// SAFETY: null means that it has set none.
+static FORMAT: Record<Text> = unsafe { Record::at(Place::AffinityFormat) };
+
+/// Gives this process's libgomp that format, and then calls one of its functions that get it.
+unsafe fn get_by(function: &Next, buffer: *mut u8, room: usize) -> usize {
+    // SAFETY: those are their types, a format is never freed, and the caller owes a buffer with that room.
+    unsafe {
+        if let Some(format) = Some(FORMAT.pointer().read()).filter(|it| !it.is_null()) {
+            transmute::<*mut _, unsafe extern "C" fn(Text)>(original(&SET_FORMAT))(format);
+        }
+        transmute::<*mut _, unsafe extern "C" fn(*mut u8, usize) -> usize>(original(function))(buffer, room)
+    }
+}
+
+unsafe extern "C" fn get_format(buffer: *mut u8, room: usize) -> usize {
+    // SAFETY: our caller has promised what libgomp's function asks.
+    unsafe { get_by(&GET_FORMAT, buffer, room) }
+}
+
+unsafe extern "C" fn get_format_for_fortran(buffer: *mut u8, room: usize) -> usize {
+    // SAFETY: as above.
+    unsafe { get_by(&GET_FORTRANS_FORMAT, buffer, room) }
+}
+
+unsafe extern "C" fn set_format(format: Text) {
+    // SAFETY: as above.
+    unsafe { FORMAT.pointer().write(heap::copy_of(CStr::from_ptr(format).to_bytes_with_nul()).cast()) }
+}
+
+unsafe extern "C" fn set_format_for_fortran(format: *const u8, length: usize) {
+    // SAFETY: it has that length.
+    unsafe { set_format(from_fortran(format, length).as_ptr()) }
+}
 
 fn value_of(field: &[u8]) -> Option<c_int> {
     Some(match field {
@@ -59,11 +98,10 @@ fn prepare(given: &[u8]) -> CString {
     if !given.is_empty() {
         return fill_in(given);
     }
-    // SAFETY: that is its type, and the buffer has that length.
+    // SAFETY: the buffer has that length.
     unsafe {
-        let get = transmute::<*mut _, unsafe extern "C" fn(*mut u8, usize) -> usize>(original(&GET_FORMAT));
-        let mut format = vec![0; get(std::ptr::null_mut(), 0) + 1];
-        let length = get(format.as_mut_ptr(), format.len());
+        let mut format = vec![0; get_format(std::ptr::null_mut(), 0) + 1];
+        let length = get_format(format.as_mut_ptr(), format.len()).min(format.len() - 1);
         fill_in(&format[..length])
     }
 }
@@ -121,6 +159,10 @@ unsafe fn from_fortran(text: *const u8, length: usize) -> CString {
 }
 
 exports! {
+    get_format: omp_get_affinity_format;
+    set_format: omp_set_affinity_format;
+    get_format_for_fortran: omp_get_affinity_format_;
+    set_format_for_fortran: omp_set_affinity_format_;
     capture: omp_capture_affinity;
     display: omp_display_affinity;
     capture_for_fortran: omp_capture_affinity_;

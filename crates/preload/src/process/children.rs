@@ -15,7 +15,7 @@ use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::remote::mapped;
 use crate::services::{mappings, output, random, settings};
-use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
+use crate::stdlib::spawn_texts::{PrivateActions, PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
 use crate::trap::{confinement, delivery, forward, strays};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
@@ -168,11 +168,11 @@ interposers! {
         if in_program() {
             mappings::transfers::before_spawn();
         }
-        let (path, actions, attributes) = (CStr::from_ptr(path).to_owned(), actions.as_ref().copied(), attributes.as_ref().copied());
+        let (path, actions, attributes) = (CStr::from_ptr(path).to_owned(), actions.as_ref().map(|it| PrivateActions::of(it)), attributes.as_ref().copied());
         let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
         let (status, started) = runtime::on_private_stack(move || {
             let mut started = 0;
-            let actions = actions.as_ref().map_or(null(), from_ref);
+            let actions = actions.as_ref().map_or(null(), |it| from_ref(&it.head));
             let attributes = attributes.as_ref().map_or(null(), from_ref);
             let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
             (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
@@ -185,9 +185,11 @@ interposers! {
     });
     /// The trap does not see the child that will use the descriptor. The child's standard streams are this thread's own.
     fn [posix_spawn_file_actions_adddup2](actions: Actions, from: c_int, to: c_int) -> c_int as real
-        where in_program() && from > libc::STDERR_FILENO => {
-        descriptors::refuse_others(from, "gave a child");
-        real(actions, from, to)
+        where in_program() => {
+        if from > libc::STDERR_FILENO {
+            descriptors::refuse_others(from, "gave a child");
+        }
+        crate::heap::handing(|| real(actions, from, to))
     };
 }
 

@@ -1,6 +1,7 @@
 //! Interposers for the C library's functions on streams, paths and strings.
 
 mod accounts;
+mod character_classes;
 pub mod clocks;
 mod conversions;
 mod cxx_indices;

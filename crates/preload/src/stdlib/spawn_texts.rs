@@ -5,7 +5,7 @@ use crate::base::program::{environ, strings};
 use crate::base::single_thread::IS_RUNNING_SHELL;
 use crate::restart::files;
 use crate::services::{mappings, settings};
-use libc::c_char;
+use libc::{c_char, c_int, posix_spawn_file_actions_t};
 use lockclock::runtime;
 use std::ffi::{CStr, CString};
 use std::ptr::null;
@@ -42,5 +42,48 @@ impl PrivateTexts {
         // SAFETY: the caller's promise.
         let texts: Vec<_> = unsafe { strings(list) }.map(CStr::to_owned).collect();
         Self { pointers: texts.iter().map(|text| text.as_ptr()).chain([null()]).collect(), _texts: texts }
+    }
+}
+
+/// A private copy of what a child is to do with its files.
+pub struct PrivateActions {
+    pub head: posix_spawn_file_actions_t,
+    _list: Vec<Action>,
+    _paths: Vec<CString>,
+}
+
+/// As glibc keeps one: its kind, and then its arguments.
+type Action = [usize; 4];
+
+impl PrivateActions {
+    /// # Safety
+    /// libc must have filled them.
+    pub unsafe fn of(&(mut head): &posix_spawn_file_actions_t) -> Self {
+        const OPEN: c_int = 2;
+        const CHDIR: c_int = 3;
+        #[repr(C)]
+        struct Head {
+            room: c_int,
+            count: c_int,
+            list: *const Action,
+        }
+        let mut paths = Vec::new();
+        // SAFETY: the caller's promise.
+        unsafe {
+            let fields = &mut *(&raw mut head).cast::<Head>();
+            let mut list = Vec::from_iter((0..fields.count as usize).map(|index| *fields.list.add(index)));
+            for action in &mut list {
+                let path = match action[0] as c_int {
+                    OPEN => &mut action[2],
+                    CHDIR => &mut action[1],
+                    _ => continue,
+                };
+                let copy = CStr::from_ptr(*path as _).to_owned();
+                *path = copy.as_ptr().expose_provenance();
+                paths.push(copy);
+            }
+            fields.list = list.as_ptr();
+            Self { head, _list: list, _paths: paths }
+        }
     }
 }
