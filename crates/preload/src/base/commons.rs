@@ -75,6 +75,7 @@ pub enum Place {
     StandardOutput,
     StandardError,
     AffinityFormat,
+    Provisos,
 }
 
 impl Place {
