@@ -215,3 +215,22 @@ fn a_limit_on_processor_time_counts_the_other_threads() {
     program.compare_under(&["auto", "release"], "repeat");
     program.is_stopped("create", "CLOCK_PROCESS_CPUTIME_ID");
 }
+
+fn with_stream_timeout() -> lockclock_tests::Sandbox {
+    let sandbox = lockclock_tests::Sandbox::new();
+    sandbox.compile("tests/programs/threads/stream_timeout.c", &[]);
+    sandbox
+}
+
+#[test]
+fn a_handler_runs_while_its_thread_waits_to_read_or_lock_a_stream() {
+    let sandbox = with_stream_timeout();
+    for way in ["fgets", "flockfile"] {
+        assert_eq!(sandbox.run(&format!("run -- ./stream_timeout {way}")).success(), "line\n");
+    }
+}
+
+#[test]
+fn going_back_into_a_handler_whose_frames_are_gone_stops_the_job() {
+    assert!(with_stream_timeout().run("run -- ./stream_timeout contexts").failure().contains("swapcontext"));
+}

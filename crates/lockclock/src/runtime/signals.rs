@@ -542,7 +542,8 @@ pub fn is_in_handler(stack_pointer: usize) -> bool {
     IN_HANDLER.get() && is_on_handlers_stack(stack_pointer)
 }
 
-pub(super) fn is_on_handlers_stack(pointer: usize) -> bool {
+/// Whether this thread's handlers have their frames there.
+pub fn is_on_handlers_stack(pointer: usize) -> bool {
     pointer.wrapping_sub(OWN_STACK.get()) < Stack::BYTES
 }
 

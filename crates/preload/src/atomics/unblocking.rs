@@ -4,7 +4,7 @@
 //! libc starts. They are reached by the one signal that libc lets no thread block, which it uses for `setuid`.
 
 use crate::base::actions::{change_action, keep_signal};
-use crate::base::context::{ACTIVE, Flag, is_rank};
+use crate::base::context::{ACTIVE, Flag, in_program, is_rank};
 use crate::base::signals::own_process;
 use crate::base::system_call::SystemCall;
 use libc::{
@@ -120,14 +120,17 @@ macro_rules! enters_context {
         #[unsafe(naked)]
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($(_: $parameter),+) -> c_int {
-            unsafe extern "C" fn prepare(context: *mut ucontext_t) -> usize {
-                // SAFETY: the caller owes libc a good context.
-                unsafe { allow_faults_in(context) };
+            unsafe extern "C" fn prepare(first: *mut ucontext_t, context: *mut ucontext_t) -> usize {
+                // SAFETY: the caller owes libc good contexts.
+                unsafe {
+                    allow_faults_in(context);
+                    refuse_overwritten_handler(first, context);
+                }
                 next!(fn $name($($parameter),+) -> c_int) as usize
             }
             std::arch::naked_asm!(
                 "push rdi", "push rsi", "push rax",
-                concat!("mov rdi, ", $register), "call {prepare}",
+                concat!("mov rsi, ", $register), "call {prepare}",
                 "pop rsi", "pop rsi", "pop rdi", "jmp rax",
                 prepare = sym prepare,
             )
@@ -148,6 +151,32 @@ unsafe fn allow_faults_in(context: *mut ucontext_t) {
         let mask = (&raw mut (*context).uc_sigmask).cast::<u64>();
         if runtime::keeps_faults() && !ACTIVE.get() && *mask & FAULTS != 0 {
             *mask &= !FAULTS;
+        }
+    }
+}
+
+/// A thread's handlers have one stack. So one that has switched away cannot go on once a signal, a fault or a trap has come.
+///
+/// # Safety
+/// `to` must be a context that could be entered, and `from` the same or room for one.
+unsafe fn refuse_overwritten_handler(from: *mut ucontext_t, to: *mut ucontext_t) {
+    /// It marks a handler's context, in a field that libc leaves alone. The rest is the count of signals so far.
+    const SUSPENDED: u64 = u64::from_be_bytes(*b"lc:h\0\0\0\0");
+    if !in_program() {
+        return;
+    }
+    let mark = SUSPENDED | u64::from(runtime::signals_relayed() as u32);
+    // SAFETY: the caller's promise.
+    unsafe {
+        let is_handlers = (*to).uc_flags >> 32 == SUSPENDED >> 32
+            && runtime::is_on_handlers_stack((*to).uc_mcontext.gregs[libc::REG_RSP as usize] as usize);
+        if is_handlers && !((*to).uc_flags == mark && runtime::may_be_in_handler()) {
+            crate::base::stop(format_args!(
+                "went back into a signal handler that it had left by swapcontext; have the handler set a flag, and switch \
+                 contexts outside it"
+            ));
+        } else if from != to && runtime::in_handler() {
+            (*from).uc_flags = mark;
         }
     }
 }

@@ -71,6 +71,7 @@ pub enum Place {
     SystemLog,
     AccountLists,
     Semaphores,
+    MachinesOwn,
     /// Only a lock, like the next.
     StandardOutput,
     StandardError,

@@ -40,7 +40,7 @@ pub struct Fields {
     pub descriptor: c_int,
     _old_position: [usize; 2],
     /// Its first word is zero while the stream is free.
-    lock: *const c_int,
+    pub lock: *const c_int,
     /// Where libc takes the descriptor to be in its file.
     pub offset: i64,
     _conversion: usize,

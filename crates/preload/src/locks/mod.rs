@@ -5,6 +5,7 @@ mod barrier;
 mod c11;
 mod cond;
 mod inherited;
+mod machines_own;
 mod mutex;
 mod named;
 pub mod once;

@@ -7,6 +7,7 @@
 //! Why it is safe. The kernel grants a lease for writing only on a file that nobody else has open or mapped. A later child loses its
 //! semaphores at `exec`, and the job stops if it uses one before. No address of a named semaphore is used twice.
 
+use super::machines_own::Name;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ProcessWide, in_program, is_child};
 use crate::base::image;
@@ -79,6 +80,7 @@ fn unrecorded_for_python<R>(file: &[u8], call: impl FnOnce() -> R) -> R {
 pub(super) fn open(name: &CStr, flags: c_int, open: impl FnOnce() -> *mut sem_t) -> *mut sem_t {
     let file = file_of(name);
     let semaphore = if flags & libc::O_EXCL == 0 { open() } else { unrecorded_for_python(&file, open) };
+    Name::Semaphore(&file).note_open(semaphore != libc::SEM_FAILED);
     if semaphore != libc::SEM_FAILED {
         let address = semaphore.expose_provenance();
         OPEN.with(move |open| open.push((file, address)));
@@ -116,6 +118,7 @@ unsafe fn replace(address: usize, index: usize) {
 
 fn unlink(name: &CStr, unlink: impl FnOnce() -> c_int) -> c_int {
     let path = file_of(name);
+    Name::Semaphore(&path).note_unlink();
     let own = OPEN.with(|open| open.clone()).into_iter().rfind(|it| it.0 == path);
     let Some((index, (copy, address))) = own.and_then(|it| Some((index_of(it.1)?, it))) else {
         return unlink();

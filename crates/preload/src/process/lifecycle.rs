@@ -162,6 +162,7 @@ fn leave(value: u64) -> ! {
         strays::note_orphans();
     }
     strays::note_ended();
+    stand_ins::after_leaving();
     descriptors::await_all_closed();
     // A deputy that has just waited for the last child has yet to say how it ended.
     while has_children && children::are_left()

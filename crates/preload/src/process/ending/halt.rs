@@ -172,7 +172,7 @@ pub fn obey() -> ! {
         publish();
         mappings::note_names();
     }
-    output::stand_ins::before_leaving();
+    output::stand_ins::before_end();
     output::flush_for_good();
     if flushes_files {
         if me() == MAIN {

@@ -99,7 +99,7 @@ pub fn finish(manner: Manner) {
     runtime::pause::forbidden(|| {
         runtime::ordering::retire();
         output::flush_own();
-        output::stand_ins::before_leaving();
+        output::stand_ins::before_end();
         let may_go_on = runtime::welcome().job.on_failure() == OnFailure::Continue && me() != MAIN;
         if manner.status.is_none() && may_go_on {
             return;

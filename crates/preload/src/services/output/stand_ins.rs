@@ -1,7 +1,8 @@
 //! What a thread's child has in the place of those of other threads' files that cannot be handed to it.
 //!
 //! Each is an empty file in memory, which shows how it has been used. What is written in the place of the redirected output is
-//! carried to `main`, when the child is waited for and whenever its thread synchronises. Any other use stops the job then.
+//! carried to `main`, when the child is waited for and whenever its thread synchronises, and from time to time once that has ended. Any other
+//! use stops the job then.
 
 use super::{inodes, print};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
@@ -11,6 +12,7 @@ use crate::remote;
 use crate::remote::handover::lift;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::wire::Peer;
 use rustix::fs::{
     FallocateFlags, MemfdFlags, Mode, OFlags, Timestamps, fallocate, fstat, futimens, memfd_create,
 };
@@ -18,6 +20,7 @@ use rustix::io::{Errno, ioctl_fionread, pread};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::Duration;
 
 /// The most that is carried at once.
 const PIECE_BYTES: usize = 1 << 20;
@@ -35,10 +38,16 @@ struct StandIn {
     role: Role,
     file: OwnedFd,
     carried: u64,
+    /// The children's own descriptor, for as long as this process has any child. It keeps a `flock` that one has taken.
+    childs: Option<OwnedFd>,
 }
 
 static STAND_INS: ProcessWide<Vec<StandIn>> = ProcessWide::new(Vec::new());
 static HAS_ANY: Flag = Flag::new();
+/// In `main`'s process: the threads that have ended while a child could still write to one.
+static ENDED: ProcessWide<Vec<Peer>> = ProcessWide::new(Vec::new());
+/// In one of theirs: held from taking some bytes until `main` has them.
+static CARRYING: ProcessWide<()> = ProcessWide::new(());
 
 /// Gives a child's descriptor of one. That has a lock, which tells for how long any process has it.
 ///
@@ -46,7 +55,7 @@ static HAS_ANY: Flag = Flag::new();
 pub fn make(role: Role) -> Result<OwnedFd, Errno> {
     let share = |all: &mut Vec<StandIn>| {
         // One that is about to be forgotten is locked against that.
-        all.iter().filter(|it| it.role == role).find_map(|it| open_for_child(&it.file).ok())
+        all.iter_mut().filter(|it| it.role == role).find_map(|it| it.lend().ok())
     };
     if !matches!(role, Role::Output(..))
         && let Some(childs) = STAND_INS.with(share)
@@ -54,10 +63,11 @@ pub fn make(role: Role) -> Result<OwnedFd, Errno> {
         return Ok(childs);
     }
     let file = lift(memfd_create(c"stand-in", MemfdFlags::CLOEXEC)?)?;
-    let childs = open_for_child(&file)?;
     futimens(&file, &Timestamps { last_access: Default::default(), last_modification: Default::default() })?;
+    let mut stand_in = StandIn { role, file, carried: 0, childs: None };
+    let childs = stand_in.lend()?;
     STAND_INS.with(|all| {
-        all.push(StandIn { role, file, carried: 0 });
+        all.push(stand_in);
         HAS_ANY.set(true);
     });
     Ok(childs)
@@ -80,6 +90,20 @@ fn lock(file: &OwnedFd, kind: libc::c_int) -> Result<usize, Errno> {
 }
 
 impl StandIn {
+    fn lend(&mut self) -> Result<OwnedFd, Errno> {
+        match &self.childs {
+            Some(childs) => lift(childs),
+            None if self.role == Role::Others => lift(self.childs.insert(open_for_child(&self.file)?)),
+            None => open_for_child(&self.file),
+        }
+    }
+
+    /// A try would itself make a child's fail.
+    fn has_flock(&self) -> bool {
+        let about = |it: &OwnedFd| std::fs::read_to_string(format!("/proc/self/fdinfo/{}", it.as_raw_fd()));
+        self.childs.iter().flat_map(about).any(|it| it.contains("FLOCK"))
+    }
+
     /// What has been written since the last look, or no bytes if it has been used in a way that cannot be carried.
     fn look(&mut self) -> Result<Option<Vec<u8>>, Errno> {
         let status = fstat(&self.file)?;
@@ -105,6 +129,12 @@ fn next_use((): ()) -> Option<(Role, ByteBuf)> {
     STAND_INS.with(|all| {
         let mut found = None;
         all.retain_mut(|stand_in| {
+            let is_deserted = stand_in.childs.is_some() && !lockclock_sys::ancestry::has_children();
+            if found.is_none() && stand_in.has_flock() {
+                found = Some((stand_in.role, ByteBuf::new()));
+            } else if found.is_none() && is_deserted {
+                stand_in.childs = None;
+            }
             let is_held = lock(&stand_in.file, libc::F_WRLCK).is_err();
             if found.is_some() {
                 return true;
@@ -181,12 +211,41 @@ fn refuse_input() {
     }
 }
 
-/// To be called as this thread ends, or the program does.
+fn are_any_outputs() -> bool {
+    HAS_ANY.get() && STAND_INS.with(|all| all.iter().any(|it| matches!(it.role, Role::Output(..))))
+}
+
+/// To be called as this thread ends.
 pub fn before_leaving() {
     attend_to(me());
-    if HAS_ANY.get() && STAND_INS.with(|all| all.iter().any(|it| matches!(it.role, Role::Output(..)))) {
+    if are_any_outputs() {
+        remote::try_ask(MAIN, |own: Option<Peer>| ENDED.with(|all| all.extend(own)), remote::locate(me()));
+    }
+}
+
+/// And by its process afterwards. It returns when no child can write to the output any more.
+pub fn after_leaving() {
+    const POLL: Duration = Duration::from_millis(20);
+    while are_any_outputs() {
+        runtime::Deadline::after(POLL).sleep();
+        CARRYING.with(|()| attend_to(me()));
+    }
+}
+
+/// To be called by each thread as the program ends.
+pub fn before_end() {
+    attend_to(me());
+    let mut is_outlasted = are_any_outputs();
+    for Peer { worker: thread, node } in ENDED.with(std::mem::take) {
+        // This thread may be unable to make a call.
+        remote::suppose_at(thread, node);
+        let settle = move || remote::try_ask(thread, |()| CARRYING.with(|()| are_any_outputs()), ());
+        attend_to(thread);
+        is_outlasted |= runtime::on_private_stack(settle) == Some(true);
+    }
+    if is_outlasted {
         runtime::warn(format_args!(
-            "a child outlasts its thread, on another machine than the program's redirected output, so what it still writes \
+            "a child outlasts the program, on another machine than its redirected output, so what it still writes \
              there may be lost; start it in main"
         ));
     }

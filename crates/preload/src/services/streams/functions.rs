@@ -60,19 +60,25 @@ pub fn lock(stream: *mut FILE) {
 
 /// Takes the real lock at once. False if it `is_try`, and another thread has it.
 pub fn lock_now(stream: *mut FILE, is_try: bool) -> bool {
-    proxy::with(stream.addr(), |proxy| {
+    let attempt = |proxy: &mut proxy::Proxy| {
         if is_try && !proxy.is_locked {
             // A visit that is refused must carry nothing.
             proxy.settle();
         }
         proxy.depth += 1;
-        let operation = if is_try { Operation::Try } else { Operation::Nothing };
-        let is_refused = !proxy.is_locked && (proxy.drain(), proxy.visit(operation).0).1 == Err(libc::EBUSY);
-        if is_refused {
+        let operation = if is_try { Operation::Try } else { Operation::Lock };
+        let error = if proxy.is_locked { None } else { (proxy.drain(), proxy.visit(operation).0).1.err() };
+        if let Some(libc::EBUSY | libc::ERESTART) = error {
             (proxy.depth, proxy.is_locked) = (proxy.depth - 1, false);
         }
-        !is_refused
-    })
+        error
+    };
+    loop {
+        match proxy::with(stream.addr(), attempt) {
+            Some(libc::ERESTART) => {}
+            error => return error != Some(libc::EBUSY),
+        }
+    }
 }
 
 /// `fopen` of a name such as `/dev/stdin`, if that stands for another thread's descriptor, or of a file that is to have

@@ -260,6 +260,10 @@ impl Proxy {
                 Report { result: Err(libc::EIO), taken: 0, flags: FAILED, flushed: None },
                 Vec::new(),
             ));
+        if report.result == Err(libc::ERESTART) {
+            self.is_locked = false;
+            return (report, read);
+        }
         report.flushed.iter().for_each(|it| (neighbours().note_unseen_write)(it.inode, it.offsets.clone()));
         self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
         *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
@@ -285,7 +289,8 @@ impl Proxy {
         let (result, mut read) = self.visit(operation);
         let wanted = count.min(read.len());
         self.ahead = read.split_off(wanted).into();
-        let is_final = |&error: &c_int| error != libc::EINTR || !signals::is_restarted();
+        let is_final =
+            |&error: &c_int| error != libc::ERESTART && (error != libc::EINTR || !signals::is_restarted());
         (read, result.map(drop).map_err(|error| Some(error).filter(is_final)))
     }
 

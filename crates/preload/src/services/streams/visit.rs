@@ -10,11 +10,14 @@ use crate::remote::descriptors;
 use crate::remote::mapped::Written;
 use lockclock::interpose::fail;
 use rustix::fs::{OFlags, fcntl_getfl};
+use rustix::io::Errno;
+use rustix::thread::futex;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ffi::CString;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 unsafe extern "C" {
     /// Gives a stream its buffer, unless it has one. That is when libc sees that it is a terminal.
@@ -45,6 +48,8 @@ pub enum Operation {
     Nothing,
     /// The same, but `EBUSY` if another thread has the lock.
     Try,
+    /// The same as `Nothing`, but like a read it may give `ERESTART`, if a signal has ended its wait for the lock.
+    Lock,
     /// Reads so many bytes, or up to the end.
     Read(usize),
     /// Reads a byte, and then as much of its line as is in the buffer.
@@ -131,11 +136,18 @@ impl Visit {
         // SAFETY: it is open, and the program does not close a stream that another thread is using.
         unsafe {
             if !LOCKED.with_borrow_mut(|locked| locked.0.remove(&self.stream)) {
-                if self.operation != Operation::Try {
-                    flockfile(stream);
-                } else if ftrylockfile(stream) != 0 {
+                let is_empty =
+                    written.is_empty() && self.unread.is_empty() && self.cleared | self.raised == 0;
+                let refusal = match self.operation {
+                    Operation::Try => (ftrylockfile(stream) != 0).then_some(libc::EBUSY),
+                    Operation::Lock | Operation::Read(_) | Operation::ReadAhead if is_empty => {
+                        (!lock_interruptibly(stream)).then_some(libc::ERESTART)
+                    }
+                    _ => (flockfile(stream), None).1,
+                };
+                if let Some(error) = refusal {
                     return Report {
-                        result: Err(libc::EBUSY),
+                        result: Err(error),
                         taken: 0,
                         flags: fields(self.stream).flags,
                         flushed: None,
@@ -182,6 +194,28 @@ impl Visit {
     }
 }
 
+/// `flockfile`, but false if the caller has interrupted it. libc's word is 2 if somebody may be asleep on it.
+unsafe fn lock_interruptibly(stream: *mut FILE) -> bool {
+    const CONTENDED: u32 = 2;
+    // SAFETY: the caller has it open, and libc changes the word only atomically.
+    let (word, try_lock) =
+        unsafe { (&*fields(stream.addr()).lock.cast::<AtomicU32>(), || ftrylockfile(stream) == 0) };
+    if try_lock() {
+        return true;
+    }
+    while !try_lock() {
+        let sleep = || futex::wait(word, futex::Flags::PRIVATE, CONTENDED, None);
+        if word.compare_exchange(1, CONTENDED, SeqCst, SeqCst) != Err(0)
+            && remote::interruptibly(sleep) == Err(Errno::INTR)
+        {
+            return false;
+        }
+    }
+    // It may have had the one wake-up that was for all sleepers.
+    word.store(CONTENDED, SeqCst);
+    true
+}
+
 /// Where the next `count` bytes that a locked stream writes to its file will go.
 unsafe fn place_of(stream: *mut FILE, count: u64) -> Option<Written> {
     // SAFETY: the caller has it open.
@@ -198,7 +232,7 @@ impl Operation {
         // SAFETY: the caller's promise.
         let result = unsafe {
             match self {
-                Self::Nothing | Self::Try => 0,
+                Self::Nothing | Self::Try | Self::Lock => 0,
                 Self::Read(count) => read_bytes(stream, count, read),
                 Self::ReadAhead => {
                     let result = read_bytes(stream, 1, read);
