@@ -121,17 +121,16 @@ fn a_thread_that_jumps_into_a_library_that_it_has_not_loaded_can_be_profiled() {
 #[test]
 fn the_build_of_openblas_for_openmp_runs_in_its_caller() {
     const FOLDER: &str = "/usr/lib/x86_64-linux-gnu/openblas-openmp";
-    let library = format!("{FOLDER}/libopenblas.so.0");
-    if !installed(&[&library]) {
-        return;
+    let libraries = ["libopenblas.so.0", "libblas.so.3"].map(|name| format!("{FOLDER}/{name}"));
+    for library in libraries.into_iter().filter(|library| installed(&[library])) {
+        let sandbox = Sandbox::new();
+        sandbox.compile(
+            "tests/programs/libraries/product.c",
+            &["-fopenmp", &library, &format!("-Wl,-rpath,{FOLDER}")],
+        );
+        let job = sandbox.shell("OMP_NUM_THREADS=3 ./lockclock run -- ./product");
+        assert_eq!(job.finish().success(), "RIGHT product\n");
     }
-    let sandbox = Sandbox::new();
-    sandbox.compile(
-        "tests/programs/libraries/product.c",
-        &["-fopenmp", &library, &format!("-Wl,-rpath,{FOLDER}")],
-    );
-    let job = sandbox.shell("OMP_NUM_THREADS=3 ./lockclock run -- ./product");
-    assert_eq!(job.finish().success(), "RIGHT product\n");
 }
 
 #[test]
@@ -200,6 +199,37 @@ fn a_fortran_library_keeps_the_systems_runtime_beside_a_wheels() {
         sandbox.compile("tests/programs/libraries/wheel.c", &["-ldl"]);
         compare_in(&sandbox, "./wheel");
     }
+}
+
+#[test]
+fn each_wheel_has_its_own_fortran_runtime() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/own_state.f90", &["-shared", "-fPIC"]);
+        let rename = "for n in 1 2; do cp own_state wheel$n.so
+            cp -L $(gfortran -print-file-name=libgfortran.so.5) libgfortran-$n.so
+            LC_ALL=C sed -i s/libgfortran.so.5/libgfortran-$n.so/g libgfortran-$n.so wheel$n.so; done";
+        sandbox.shell(rename).finish().success();
+        sandbox.compile(
+            "tests/programs/libraries/wheels.c",
+            &["-ldl", "-Wl,--disable-new-dtags,-rpath,$ORIGIN"],
+        );
+        compare_in(&sandbox, "./wheels");
+    }
+}
+
+#[test]
+fn one_thread_pins_another() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/pinned.c", &[]);
+    compare_in(&sandbox, "./pinned");
+}
+
+#[test]
+fn the_entries_that_libc_looks_up_can_be_handed_to_a_thread() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/static_results.c", &[]);
+    compare_in(&sandbox, "./static_results");
 }
 
 /// A stand-in has the interpreter's two symbols, and the routine of its threads.
