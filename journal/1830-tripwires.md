@@ -13,7 +13,7 @@ Only the chosen option was built.
 What a worker sees changes in three ways, and each trips the block's count. Someone writes through the image. A worker loses the page, or has it only as a bypass. Or it, or a neighbour, has stored to an open page or a copy, which that tells at its next call.
 A block that was armed is closed as it is tripped. One that nobody has looked at since stays open, so a program that gives no signs faults no more than before.
 
-**A wrong first guess** was that this suffices under `--cache`. Looking at a copy that does not fit evicts it, so every sign fetched all of it, and 5,000 writes did not end in 20 s. There a thread that has heard from no other now looks only at the blocks that it has stored to.
+**A wrong first guess** was that this suffices under `--cache`. Looking at a copy that does not fit evicts it, so every sign fetched all of it, and 5,000 writes did not end in 20 s. There a sign now looks only at the blocks to which threads say that they have stored. It asks the others only if it has heard from any.
 
 ## Output of a strict job
 
@@ -32,4 +32,4 @@ Single runs of the `quick` profile on 3 posed machines, at a load of 35 to 60 on
 | 64 MB, a thread | 490 µs, most signs left out | 1,050 µs |
 | 200,000 stores and `printf`s of a strict job's thread | 16 minutes, extrapolated | 0.9 s |
 
-**Left.** Catching up still has the budget, since nothing tells which bytes another program has stored. A stream to a running child still [spares write-backs](1341-watching-a-mapped-file.md).
+**Left.** A machine that evicts for want of memory, with no `--cache`, fetches those blocks at each sign. Catching up still has the budget, since nothing tells which bytes another program has stored. A stream to a running child still [spares write-backs](1341-watching-a-mapped-file.md).

@@ -53,6 +53,12 @@ fn a_log_does_not_fetch_a_mapping_again_that_the_cache_has_no_room_for() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/threads/many_signs.c", &[]);
     assert_eq!(signs_taken(&sandbox, "--cache 16M", "print 64 100000"), "100000\n");
+    for compile in [Sandbox::compile, Sandbox::compile_plain] {
+        compile(&sandbox, "tests/programs/threads/many_signs.c", &[]);
+        for way in ["mutex", "flag"] {
+            assert_eq!(signs_taken(&sandbox, "--cache 16M", &format!("{way} 32 2000")), "89\n", "{way}");
+        }
+    }
 }
 
 #[test]

@@ -50,6 +50,11 @@ pub fn leave_to_first_thread() {
     handle();
 }
 
+/// The number of the latest.
+pub fn latest() -> u32 {
+    on_private_stack(|| with_driver(|driver| driver.interrupt().latest()))
+}
+
 /// Sends the signal once more, if another handler may have taken it.
 pub fn signal_again() {
     with_driver(|driver| driver.interrupt().signal_again());

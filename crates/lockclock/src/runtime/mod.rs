@@ -145,10 +145,13 @@ pub fn tripwires() -> &'static lockclock_sys::image::Tripwires {
     on_private_stack(|| with_driver(|driver| (driver.trip_stored(), driver.memory().image.tripwires()).1))
 }
 
-/// The blocks that those have tripped since this was last asked, unless it never was. With the number of the latest interrupt.
-pub fn take_stored() -> Option<(std::collections::BTreeSet<lockclock_memory::Block>, u32)> {
-    on_private_stack(|| {
-        with_driver(|driver| Some((driver.between_calls()?.0.take_stored()?, driver.interrupt().latest())))
+/// For any thread: as [`Worker::stored_since`]. From now on that takes in this range.
+pub fn stored_since(asking: u64, range: Range<usize>) -> (Vec<lockclock_memory::Block>, u64) {
+    on_private_stack(move || {
+        with_driver(move |driver| {
+            driver.memory().image.tripwires().cover(&range);
+            driver.stored_since(asking)
+        })
     })
 }
 

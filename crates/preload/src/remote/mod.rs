@@ -108,9 +108,18 @@ pub fn exists(worker: WorkerId) -> bool {
     locate(worker).is_some()
 }
 
+/// One that has yet to be created counts too.
+fn is_alive(&thread: &WorkerId) -> bool {
+    runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true))
+}
+
+/// The number that the next thread will get.
+pub fn first_unborn() -> WorkerId {
+    (1..).map(WorkerId).filter(is_alive).find(|&thread| !exists(thread)).expect("there are more numbers")
+}
+
 /// The other threads that have not ended, and `main`.
 pub fn others() -> BTreeSet<WorkerId> {
-    let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
     let living = (1..).map(WorkerId).filter(is_alive).take_while(|&thread| exists(thread));
     living.chain([MAIN]).filter(|&thread| thread != me()).collect()
 }

@@ -39,8 +39,9 @@ pub(super) struct Mappings {
     costly: BTreeSet<Block>,
     /// Faults that have opened pages since all were closed.
     openings: u32,
-    /// Once that has been asked: the blocks with tripwires to which the worker itself may have stored since.
-    pub stored: Option<BTreeSet<Block>>,
+    /// How often it has been asked what it has stored, and what that count was when it last tripped each block itself.
+    askings: u64,
+    stored: FxHashMap<Block, u64>,
 }
 
 /// Says that the worker may find other bytes in a block, though nothing has been written to the image.
@@ -147,13 +148,21 @@ impl Mappings {
     pub fn trip_own(&mut self, block: Block, memory: &mut impl Memory) {
         if memory.image().armed().contains(&block) {
             memory.image().trip(block);
-            self.stored.iter_mut().for_each(|stored| _ = stored.insert(block));
+            self.stored.extend((self.askings > 0).then_some((block, self.askings)));
         }
+    }
+
+    /// The blocks that it has tripped so since an earlier asking, and the number of this one.
+    pub fn stored_since(&mut self, asking: u64) -> (Vec<Block>, u64) {
+        self.askings += 1;
+        (self.stored.iter().filter(|it| *it.1 >= asking).map(|it| *it.0).collect(), self.askings)
     }
 
     /// Trips the open blocks. Gives the open pages of those that were armed, and closes them, or they would be tripped for ever.
     pub fn trip_open(&mut self, among: Range<Block>, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
-        self.stored.iter_mut().for_each(|stored| stored.extend(self.open_blocks.range(among.clone())));
+        if self.askings > 0 {
+            self.stored.extend(self.open_blocks.range(among.clone()).map(|&block| (block, self.askings)));
+        }
         let tripped = self.open_blocks.range(among).filter(|&&block| memory.image().trip(block));
         let tripped = Vec::from_iter(tripped.map(|&block| (block, self.sets(block).open)));
         for closing in tripped.chunks(CLOSED_TOGETHER) {

@@ -7,7 +7,6 @@ use crate::types::call::{Access, Answer, Memory};
 use crate::wire::request::{Bypass, Done, Request};
 use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use smallvec::SmallVec;
-use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -251,9 +250,9 @@ impl Worker {
         }
     }
 
-    /// The blocks that it has tripped so since it was last asked. `None` the first time.
-    pub fn take_stored(&mut self) -> Option<BTreeSet<Block>> {
-        self.mappings.stored.replace(BTreeSet::new())
+    /// The blocks that it has tripped so since an earlier asking, and the number of this one.
+    pub fn stored_since(&mut self, asking: u64) -> (Vec<Block>, u64) {
+        self.mappings.stored_since(asking)
     }
 
     /// Drops the copies that have not changed for a while. All have just been compared.

@@ -37,6 +37,11 @@ pub struct Seen {
     counts: Vec<u64>,
 }
 
+fn blocks_of(range: &Range<usize>) -> Range<u64> {
+    let number = |address: usize| Address(address as u64).page().block().0;
+    number(range.start)..number(range.end - 1) + 1
+}
+
 impl Tripwires {
     pub(super) fn note_birth(&self) {
         let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
@@ -46,6 +51,12 @@ impl Tripwires {
     fn count(&self, Block(block): Block) -> &AtomicU64 {
         const SCATTER: u64 = 0x9E37_79B1;
         &self.counts[((block + block / COUNTS * SCATTER) % COUNTS) as usize]
+    }
+
+    /// Widens the bounds to take in a range that is not empty.
+    pub fn cover(&self, range: &Range<usize>) {
+        self.start.fetch_max(!blocks_of(range).start, SeqCst);
+        self.end.fetch_max(blocks_of(range).end, SeqCst);
     }
 
     /// No other block was armed when the caller's changes so far were made.
@@ -87,17 +98,13 @@ impl Seen {
         &self.range
     }
 
-    fn blocks(&self) -> Range<u64> {
-        let number = |address: usize| Address(address as u64).page().block().0;
-        number(self.range.start)..number(self.range.end - 1) + 1
-    }
-
     /// Whether [`Self::renew`] would give nothing.
     pub fn is_current(&mut self, wires: &Tripwires) -> bool {
         let trips = wires.ended.load(SeqCst);
         let is_same = |(block, &count): (u64, &u64)| wires.count(Block(block)).load(SeqCst) == count;
         let is_current = self.birth == wires.birth.load(SeqCst)
-            && (self.trips == wires.begun.load(SeqCst) || self.blocks().zip(&self.counts).all(is_same));
+            && (self.trips == wires.begun.load(SeqCst)
+                || blocks_of(&self.range).zip(&self.counts).all(is_same));
         if is_current {
             self.trips = trips;
         }
@@ -106,11 +113,10 @@ impl Seen {
 
     /// Gives the parts that may have changed since they were last given, if their blocks are wanted. The caller must go on to look at them.
     pub fn renew(&mut self, wires: &Tripwires, is_wanted: impl Fn(Block) -> bool) -> Vec<Range<usize>> {
-        let (blocks, birth) = (self.blocks(), wires.birth.load(SeqCst));
+        let (blocks, birth) = (blocks_of(&self.range), wires.birth.load(SeqCst));
         if std::mem::replace(&mut self.birth, birth) != birth {
             self.counts = vec![0; (blocks.end - blocks.start) as usize];
-            wires.start.fetch_max(!blocks.start, SeqCst);
-            wires.end.fetch_max(blocks.end, SeqCst);
+            wires.cover(&self.range);
         }
         self.trips = wires.ended.load(SeqCst);
         let mut parts: Vec<Range<usize>> = Vec::new();

@@ -181,6 +181,10 @@ impl Driver {
         self.worker.trip_stored(&mut self.memory);
     }
 
+    pub fn stored_since(&mut self, asking: u64) -> (Vec<lockclock_memory::Block>, u64) {
+        self.worker.stored_since(asking)
+    }
+
     pub fn close_alone(&mut self) {
         self.worker.close_alone(&mut self.memory);
     }

@@ -11,14 +11,15 @@ use super::outsiders::{HEAD_BYTES, SMALL_BYTES, beside_watch};
 use super::publish_quietly;
 use super::runs::clamp;
 use super::windows::{Window, for_each, may_fill};
-use crate::base::context::{Flag, Solo, in_program, is_child};
+use crate::base::context::{Flag, Solo, in_program, is_alone, is_child, me};
 use crate::base::halting::IS_HALTED;
 use crate::base::neighbours::neighbours;
 use crate::remote::mapped::{self, MAPPED, Mapped, Slots};
-use crate::restart;
 use crate::synchronisation::{self, HAS_HEARD};
+use crate::{remote, restart};
 use lockclock::runtime;
 use lockclock_memory::Block;
+use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
 use lockclock_sys::image::Seen;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,8 +61,11 @@ struct Written {
     circumstances: Option<(u64, bool)>,
     /// The runs that another program could be using, by their starts.
     runs: BTreeMap<usize, Seen>,
-    /// If only the thread's own stores can be owed: their blocks.
-    own: Option<BTreeSet<Block>>,
+    /// With `--cache`, a look at one block may evict another, and so trip it. So threads are asked which they have stored to.
+    stored: Option<BTreeSet<Block>>,
+    /// The number of each one's last answer, and the first thread that did not exist then.
+    askings: BTreeMap<WorkerId, u64>,
+    unborn: WorkerId,
     /// How many interrupts and signals it had had at its last sign, and how often it had been brought back.
     news: (u32, u64, u64),
 }
@@ -71,21 +75,54 @@ impl Written {
         let wires = runtime::tripwires();
         let circumstances = (MAPPED.glance_at(Slots::version), may_have_children);
         let is_same = self.circumstances == Some(circumstances) && !IS_OWED.get();
-        self.own = self.take_own().filter(|_| is_same);
-        match &self.own {
-            Some(own) => own.is_empty(),
-            None => is_same && self.runs.values_mut().all(|run| run.is_current(wires)),
+        if is_same && self.runs.values_mut().all(|run| run.is_current(wires)) {
+            return true;
+        } else if !is_same {
+            self.askings.clear();
         }
+        self.stored = runtime::welcome().job.cache.and_then(|_| self.ask_threads());
+        self.stored.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
-    /// With `--cache`, a look at one block may evict another, and so trip it. But a thread that has heard from no other owes only its own stores.
-    fn take_own(&mut self) -> Option<BTreeSet<Block>> {
-        runtime::welcome().job.cache?;
-        let (own, interrupts) = runtime::take_stored()?;
-        let news = (interrupts, runtime::signals_relayed(), restart::REVIVALS.load(Relaxed));
-        let has_heard = HAS_HEARD.replace(false) | (std::mem::replace(&mut self.news, news) != news);
-        // In a strict job any load may bring a flag.
-        (!has_heard && !runtime::ordering::is_on()).then_some(own)
+    /// The blocks with stores that may have come before this sign, and not before the last. `None` if a thread has come or gone.
+    fn ask_threads(&mut self) -> Option<BTreeSet<Block>> {
+        let hull = MAPPED.glance_at(|list| {
+            let copies = list.followed().filter(|it| it.is_copy()).map(Mapped::range);
+            copies.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
+        })?;
+        let mut is_whole = true;
+        let mut threads = BTreeSet::from([me()]);
+        if !is_alone() && self.may_have_heard() {
+            let unborn = remote::first_unborn();
+            threads.extend(remote::others());
+            is_whole =
+                std::mem::replace(&mut self.unborn, unborn) == unborn && self.askings.keys().eq(&threads);
+            self.askings.retain(|thread, _| threads.contains(thread));
+        }
+        let (mut stored, ask) = (BTreeSet::new(), |(asking, hull)| runtime::stored_since(asking, hull));
+        for thread in threads {
+            let earlier = self.askings.remove(&thread);
+            let answer = remote::try_ask(thread, ask, (earlier.unwrap_or(u64::MAX), hull.clone()));
+            is_whole &= earlier.is_some() && answer.is_some();
+            if let Some((blocks, asking)) = answer {
+                stored.extend(blocks);
+                self.askings.insert(thread, asking);
+            }
+        }
+        is_whole.then_some(stored)
+    }
+
+    /// Whether this thread may have heard from another since it last asked. In a strict job any load may bring a flag.
+    fn may_have_heard(&mut self) -> bool {
+        let news =
+            (runtime::interrupts::latest(), runtime::signals_relayed(), restart::REVIVALS.load(Relaxed));
+        if news.2 != self.news.2 {
+            // On a new image nobody has noted any stores.
+            self.askings.clear();
+        }
+        HAS_HEARD.replace(false)
+            | (std::mem::replace(&mut self.news, news) != news)
+            | runtime::ordering::is_on()
     }
 
     fn renew(&mut self, may_have_children: bool) {
@@ -111,7 +148,7 @@ impl Written {
             return;
         }
         let (wires, mut parts) = (runtime::tripwires(), Vec::new());
-        let is_wanted = |block| self.own.as_ref().is_none_or(|own| own.contains(&block));
+        let is_wanted = |block| self.stored.as_ref().is_none_or(|it| it.contains(&block));
         for run in window.runs.shown(&window.range) {
             let known = earlier.remove(&run.start).filter(|it| *it.range() == run);
             parts.extend(
