@@ -113,6 +113,7 @@ impl Agent {
             } else if let Some(worker) = self.pages.accounts.take_outdated() {
                 // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
                 self.seating.note_stale_pages(worker, &*cx.image);
+                crate::types::news::announce(worker, &*cx.image);
                 planted::bug!(BiasHidesStalePages => continue);
                 self.locks.revoke_bias(worker, cx);
             } else {
@@ -295,9 +296,7 @@ impl Agent {
                 self.clients.of(worker).waiter.dequeue(worker, wait, cx);
                 return Continue(Task::Dequeue(wait));
             }
-            Task::Dequeue(wait) if is_answered => {
-                (self.clients.of(worker).waiter.end_wait(wait), Done::default())
-            }
+            Task::Dequeue(wait) if is_answered => (self.clients.of(worker).end_wait(wait), Done::default()),
             Task::Wake(outcome) if self.meshes.may_run(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);

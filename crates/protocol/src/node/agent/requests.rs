@@ -84,6 +84,7 @@ impl Agent {
                     Task::publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
             Request::Acquire { lock, wait, written, unlocked } => {
+                client.floor = client.floor.max(client.left_sections);
                 client.wrote_in =
                     written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
@@ -99,7 +100,7 @@ impl Agent {
                 client.waiter.begin_wait(cond, wait);
                 self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker, wait), cx);
             }
-            Request::Sleep(wait) => client.task = Task::Sleep(wait),
+            Request::Sleep(wait) => (client.task, client.slept) = (Task::Sleep(wait), client.slept_in_vain),
             Request::Signal { cond, all } => {
                 self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx)
             }
