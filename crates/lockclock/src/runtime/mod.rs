@@ -73,8 +73,9 @@ pub use overruns::{forget_skipped, skipped_periods};
 pub use own_time::own_time;
 pub use signals::{
     action_of, adopt_thread, around_actions, deferred_fatal, die, divert_termination, fatal_request,
-    in_handler, interrupt_call, is_in_handler, keep_sigsys, may_be_in_handler, note_programs_stack, on_crash,
-    on_exhaustion, on_own_crash, pass_on_sigsys, reserve_signal, signals_relayed, take_handled,
+    in_handler, interrupt_call, is_in_handler, is_on_handlers_stack, keep_sigsys, may_be_in_handler,
+    note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys, reserve_signal,
+    signals_relayed, take_handled,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, shared_ranges};
@@ -155,10 +156,13 @@ pub fn tripwires() -> &'static lockclock_sys::image::Tripwires {
     on_private_stack(|| with_driver(|driver| (driver.trip_stored(), driver.memory().image.tripwires()).1))
 }
 
-/// The blocks that those have tripped since this was last asked, unless it never was. With the number of the latest interrupt.
-pub fn take_stored() -> Option<(std::collections::BTreeSet<lockclock_memory::Block>, u32)> {
-    on_private_stack(|| {
-        with_driver(|driver| Some((driver.between_calls()?.0.take_stored()?, driver.interrupt().latest())))
+/// For any thread: as [`Worker::stored_since`]. From now on that takes in this range.
+pub fn stored_since(asking: u64, range: Range<usize>) -> (Vec<lockclock_memory::Block>, u64) {
+    on_private_stack(move || {
+        with_driver(move |driver| {
+            driver.memory().image.tripwires().cover(&range);
+            driver.stored_since(asking)
+        })
     })
 }
 
