@@ -120,6 +120,13 @@ pub fn using<R>(file: BorrowedFd, want: Want, work: impl FnOnce() -> R) -> R {
     })
 }
 
+/// The same for a write to what may be a pipe. Handlers and other threads are not kept waiting for that one's reader.
+pub fn writing<R>(stream: BorrowedFd, write: impl FnOnce() -> R) -> R {
+    let subject = Subject::of_descriptor(stream.as_raw_fd());
+    let has_token = applies() && privately(move || subject.regular().is_some());
+    if has_token { using(stream, Want::Write, write) } else { write() }
+}
+
 /// `fdatasync`, for the runtime's own use of a file.
 pub fn sync(file: BorrowedFd) -> Result<(), Errno> {
     // SAFETY: it takes no pointer.
