@@ -42,25 +42,29 @@ const COHERENT: [libc::c_long; 21] = {
     ]
 };
 
-/// What has been found out about each device, with the count of this process's moves at that time.
-static DEVICES: ProcessWide<BTreeMap<u64, (u32, bool)>> = ProcessWide::new(BTreeMap::new());
+/// The kind of file system on each device, with the count of this process's moves at that time.
+static DEVICES: ProcessWide<BTreeMap<u64, (u32, libc::c_long)>> = ProcessWide::new(BTreeMap::new());
 
 /// False if each machine has its own view of the file system with this device. `ask` may take a round trip to its server.
 pub fn is_coherent(device: u64, ask: impl FnOnce() -> Result<StatFs, Errno>) -> bool {
-    let known = || DEVICES.with(|all| all.get(&device).filter(|it| it.0 == clock::moves()).map(|it| it.1));
     let learn = || {
-        let is_coherent = COHERENT.contains(&ask().ok()?.f_type);
-        DEVICES.with(|all| all.insert(device, (clock::moves(), is_coherent)));
-        Some(is_coherent)
+        let kind = ask().ok()?.f_type;
+        DEVICES.with(|all| all.insert(device, (clock::moves(), kind)));
+        Some(kind)
     };
-    major(device) != 0 || known().or_else(learn) == Some(true)
+    major(device) != 0 || known_kind(device).or_else(learn).is_some_and(|kind| COHERENT.contains(&kind))
+}
+
+/// The `f_type` that has been found for that question.
+pub fn known_kind(device: u64) -> Option<libc::c_long> {
+    DEVICES.with(|all| all.get(&device).filter(|it| it.0 == clock::moves()).map(|it| it.1))
 }
 
 /// The same question, if it has been answered before.
 pub fn is_known_incoherent(device: u64) -> bool {
-    DEVICES.with(|all| all.get(&device) == Some(&(clock::moves(), false)))
+    known_kind(device).is_some_and(|kind| !COHERENT.contains(&kind))
 }
 
 pub fn has_met_incoherent() -> bool {
-    DEVICES.with(|all| all.values().any(|&(_, is_coherent)| !is_coherent))
+    DEVICES.with(|all| all.values().any(|(_, kind)| !COHERENT.contains(kind)))
 }

@@ -138,15 +138,19 @@ impl Subject<'_> {
     /// Opening it is what nfs(5) names for that, and is all that some other clients heed. But it does not do: a server's times may
     /// be too coarse to show a change, and Linux keeps its pages for as long as the file is open for writing.
     pub fn renew(self) {
-        let again = self.reach().and_then(|reached| {
-            let link = format!("/proc/self/fd/{}", reached.as_raw_fd());
-            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-            parked::take_readable(Identity::of(reached.as_fd())?)
-                .map_or_else(|| open(link, flags, Mode::empty()), Ok)
-        });
+        let again = self.open_again();
         self.renew_attributes();
         drop_pages(again.as_ref().map_or(self.0.start(), AsFd::as_fd));
         again.into_iter().for_each(parked::close);
+    }
+
+    /// For reading. It is to be closed by [`parked::close`].
+    pub fn open_again(self) -> Result<OwnedFd, Errno> {
+        let reached = self.reach()?;
+        let link = format!("/proc/self/fd/{}", reached.as_raw_fd());
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        parked::take_readable(Identity::of(reached.as_fd())?)
+            .map_or_else(|| open(link, flags, Mode::empty()), Ok)
     }
 }
 

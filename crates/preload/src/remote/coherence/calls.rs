@@ -2,8 +2,8 @@
 
 use super::caches::Subject;
 use super::holder::{self, Use};
-use super::messages::{Cache, Key, Want};
-use super::names;
+use super::messages::{Cache, Key, Right, Want};
+use super::{lengths, names};
 use crate::base::system_call::SystemCall;
 use crate::base::system_calls::Deed;
 use libc::c_int;
@@ -25,11 +25,15 @@ pub struct Sequel {
 
 /// Gets the token of a regular file, if it has one.
 pub fn acquire(subject: Subject, want: Want) -> Option<Use> {
-    acquire_found(subject, subject.regular()?, want)
+    acquire_found(subject, subject.regular()?, want, false)
 }
 
-fn acquire_found(subject: Subject, key: Key, want: Want) -> Option<Use> {
-    holder::acquire(key, want, Some(subject), |grant| _ = grant.is_stale.then(|| subject.renew()))
+/// A call that `discards` the file's bytes does not depend on their number.
+fn acquire_found(subject: Subject, key: Key, want: Want, discards: bool) -> Option<Use> {
+    holder::acquire(key, want, Some(subject), |grant| {
+        grant.is_stale.then(|| subject.renew());
+        grant.length.filter(|_| !discards).inspect(|&length| lengths::check(subject, length));
+    })
 }
 
 /// What a call is about: its last name, or else its first descriptor.
@@ -102,7 +106,10 @@ pub fn prepare(call: SystemCall) -> (Option<Use>, Sequel) {
     let want = match call.deed() {
         Deed::Close(_) => {
             (sequel.reports, sequel.closes) = (file, true);
-            return (file.and_then(holder::keep_while_closing), sequel);
+            let used = file.and_then(holder::keep_while_closing);
+            file.filter(|&key| holder::right_to(key) == Right::Write)
+                .inspect(|&key| lengths::report(key, subject));
+            return (used, sequel);
         }
         Deed::Sync => {
             sequel.reports = file;
@@ -127,7 +134,8 @@ pub fn prepare(call: SystemCall) -> (Option<Use>, Sequel) {
         Deed::Write { .. } | Deed::Resize => Want::Write,
         _ => Want::Read,
     };
-    (file.and_then(|key| acquire_found(subject, key, want)), sequel)
+    let discards = want == Want::Remove || call.deed() == Deed::Open && want == Want::Write;
+    (file.and_then(|key| acquire_found(subject, key, want, discards)), sequel)
 }
 
 /// Such a call may wait for a pipe, at whose other end is a thread that needs the token. So that is kept only between two files.

@@ -1,6 +1,7 @@
 //! The tokens that this process holds. Any of its threads may use them, and none of this touches shared memory.
 
 use super::caches::Subject;
+use super::lengths;
 use super::messages::{Grant, Key, Message, Recall, Right, Want};
 use super::post::send_to_manager;
 use crate::base::context::{Flag, ProcessWide};
@@ -128,7 +129,7 @@ pub fn acquire(key: Key, want: Want, subject: Option<Subject>, on_grant: impl Fn
         }
         None => None,
     };
-    on_grant(grant.unwrap_or(Grant { is_stale: true, is_shared: true, must_keep: false }));
+    on_grant(grant.unwrap_or(Grant { is_stale: true, is_shared: true, ..Grant::default() }));
     if grant.is_some_and(|grant| grant.is_stale) {
         send_to_manager(key, Message::Done { is_open: true });
     }
@@ -251,6 +252,7 @@ pub fn handle_recall(key: Key, recall: Recall) {
     let open = open_descriptors(key);
     if has_written {
         flush(key, &open);
+        open.first().inspect(|&&number| lengths::report(key, Subject::of_descriptor(number)));
     }
     let is_open = !open.is_empty();
     change(key, |token| {

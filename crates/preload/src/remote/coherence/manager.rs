@@ -31,6 +31,7 @@ struct History {
     /// The caches that have nothing old of the file.
     fresh: Vec<Cache>,
     is_shared: bool,
+    length: Option<u64>,
 }
 
 #[derive(Default)]
@@ -68,6 +69,10 @@ impl Manager {
             file.holders.remove(&client);
         }
         self.advance(key.inode);
+    }
+
+    pub fn handle_length(&mut self, key: Key, length: u64) {
+        self.written.entry(key.inode).and_modify(|it| it.length = Some(length));
     }
 
     /// A process that has ended has closed its files, and so sent on what it wrote. Its requests stay in their places.
@@ -138,7 +143,8 @@ impl Manager {
         let is_shared = self.written.get(&inode).is_some_and(|it| it.is_shared);
         let must_keep = want == Want::Remove && file.holders.keys().any(|other| other.1 != cache);
         file.keepers.extend(must_keep.then_some(client));
-        Grant { is_stale, is_shared, must_keep }
+        let length = self.written.get(&inode).and_then(|it| it.length).filter(|_| is_stale);
+        Grant { is_stale, is_shared, must_keep, length }
     }
 }
 
@@ -188,8 +194,10 @@ mod tests {
         orders(manager)
     }
 
-    const FRESH: Order = Order::Grant(Grant { is_stale: false, is_shared: false, must_keep: false });
-    const STALE: Order = Order::Grant(Grant { is_stale: true, is_shared: true, must_keep: false });
+    const FRESH: Order =
+        Order::Grant(Grant { is_stale: false, is_shared: false, must_keep: false, length: None });
+    const STALE: Order =
+        Order::Grant(Grant { is_stale: true, is_shared: true, must_keep: false, length: None });
 
     #[test]
     fn readers_anywhere_and_writers_on_one_machine_disturb_nobody() {

@@ -54,6 +54,8 @@ pub struct Grant {
     pub is_shared: bool,
     /// Whether the file that is to be removed is open on another machine.
     pub must_keep: bool,
+    /// The last [`Message::Length`], if the cache is stale.
+    pub length: Option<u64>,
 }
 
 /// What a holder is to give up.
@@ -72,6 +74,8 @@ pub enum Message {
     Want(Want),
     Grant(Grant),
     Recall(Recall),
+    /// How long a writer has left the file, where other caches [may never learn that](super::lengths).
+    Length(u64),
     /// The answer to a recall, or to a grant that has found the cache stale.
     Done {
         is_open: bool,

@@ -18,6 +18,7 @@ mod caches;
 mod calls;
 mod devices;
 mod holder;
+mod lengths;
 mod manager;
 mod messages;
 mod names;
@@ -120,6 +121,13 @@ pub fn using<R>(file: BorrowedFd, want: Want, work: impl FnOnce() -> R) -> R {
     })
 }
 
+/// The same for a write to what may be a pipe. Handlers and other threads are not kept waiting for that one's reader.
+pub fn writing<R>(stream: BorrowedFd, write: impl FnOnce() -> R) -> R {
+    let subject = Subject::of_descriptor(stream.as_raw_fd());
+    let has_token = applies() && privately(move || subject.regular().is_some());
+    if has_token { using(stream, Want::Write, write) } else { write() }
+}
+
 /// `fdatasync`, for the runtime's own use of a file.
 pub fn sync(file: BorrowedFd) -> Result<(), Errno> {
     // SAFETY: it takes no pointer.
@@ -191,6 +199,7 @@ pub fn receive(from: Peer, mail: &[u8], spawn: impl FnOnce(Box<dyn FnOnce() + Se
         (key, Message::Done { is_open }) => {
             post::with_manager(None, |it| it.handle_done(from.worker, key, is_open))
         }
+        (key, Message::Length(length)) => post::with_manager(None, |it| it.handle_length(key, length)),
         (key, Message::Grant(grant)) => holder::handle_grant(key, grant),
         (key, Message::Recall(recall)) => spawn(Box::new(move || holder::handle_recall(key, recall))),
     }

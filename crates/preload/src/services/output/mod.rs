@@ -625,7 +625,7 @@ fn write_all(index: usize, mut rest: &[u8]) -> Result<(), c_int> {
     let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
     while !rest.is_empty() {
         real_file::await_room();
-        match files::write_own(stream.as_raw_fd(), rest) {
+        match remote::coherence::writing(stream, move || files::write_own(stream.as_raw_fd(), rest)) {
             Ok(count) => rest = &rest[count..],
             Err(Errno::INTR) => {}
             Err(error) => return Err(error.raw_os_error()),
