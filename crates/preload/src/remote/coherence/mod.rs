@@ -18,6 +18,7 @@ mod caches;
 mod calls;
 mod devices;
 mod holder;
+mod lengths;
 mod manager;
 mod messages;
 mod names;
@@ -198,6 +199,7 @@ pub fn receive(from: Peer, mail: &[u8], spawn: impl FnOnce(Box<dyn FnOnce() + Se
         (key, Message::Done { is_open }) => {
             post::with_manager(None, |it| it.handle_done(from.worker, key, is_open))
         }
+        (key, Message::Length(length)) => post::with_manager(None, |it| it.handle_length(key, length)),
         (key, Message::Grant(grant)) => holder::handle_grant(key, grant),
         (key, Message::Recall(recall)) => spawn(Box::new(move || holder::handle_recall(key, recall))),
     }
