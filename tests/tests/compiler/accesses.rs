@@ -115,6 +115,25 @@ fn an_assignment_to_a_whole_volatile_object_is_seen(project: &Project) {
     }
 }
 
+#[test]
+fn but_not_one_to_a_local_variable_that_is_not_lent() {
+    let project = Project::new(Family::Gcc);
+    for (body, has_call) in [
+        ("volatile char own[500] = {0}; return own[i];", false),
+        ("volatile char own[50000] = {0}; return own[i];", false),
+        ("struct box own = box; return own.at[i];", false),
+        ("volatile char own[500] = {0}; return lend(own);", true),
+        ("static volatile struct box own; own = plain; return i;", true),
+        ("box = plain; { struct box box = plain; box.at[i] = 1; return box.at[1]; }", true),
+    ] {
+        let head =
+            "volatile struct box { char at[50000]; } box; struct box plain; int lend(volatile char *);";
+        project.write("own.c", &format!("{head} int part(int i) {{ {body} }}"));
+        let assembly = project.shell("lockclock cc -O2 -S -o - own.c").success();
+        assert_eq!(assembly.contains("__atomic_store"), has_call, "{body}");
+    }
+}
+
 fn so_is_a_volatile_member_of_a_returned_object(project: &Project) {
     if installed(&["c++"]) {
         project.shell(SPY).success();

@@ -29,7 +29,7 @@ pub struct Access {
 pub struct Scope<'a> {
     pub function: &'a str,
     pub escapes: &'a Escapes<'a>,
-    /// The `LINE:COLUMN` of each statement that has a `volatile` operand.
+    /// The `LINE:COLUMN` of each statement that has a `volatile` operand, and a target that may be shared.
     pub volatile_places: &'a HashSet<&'a str>,
     pub atomic_volatile: bool,
 }
@@ -86,18 +86,21 @@ impl Scope<'_> {
 
     /// If the instruction copies or fills a whole object at `%rdi` for a `volatile` assignment: an address within that afterwards.
     pub fn stores_block(&self, rtl: &str, instruction: &str) -> Option<&'static str> {
-        let is_volatile = || {
+        let is_shared = || {
             let place = regex!(r#"":(\d+:\d+) "#).captures(rtl);
-            place.is_some_and(|place| self.volatile_places.contains(&place[1]))
+            place.map(|place| self.volatile_places.contains(&place[1]))
         };
         if !self.atomic_volatile {
             None
         } else if instruction.starts_with("\trep") {
-            rtl.contains("(set (mem/v").then_some("-1(%rdi)")
+            let target = regex!(r"\(set \(mem/v.* \[\d+ (\w+)\+0 ").captures(rtl);
+            let is_own = target.is_some_and(|it| self.escapes.is_private(self.function, &it[1]))
+                && is_shared() == Some(false);
+            (rtl.contains("(set (mem/v") && !is_own).then_some("-1(%rdi)")
         } else {
             let is_copy =
                 instruction.starts_with("\tcall") && regex!(r"[ _]mem(cpy|move|set) S1 ").is_match(rtl);
-            (is_copy && is_volatile()).then_some("(%rax)")
+            (is_copy && is_shared() == Some(true)).then_some("(%rax)")
         }
     }
 

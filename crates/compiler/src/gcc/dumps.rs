@@ -1,7 +1,6 @@
 //! GCC's dumps of its functions' statements. An assignment that has a `volatile` operand is written `={v}` there.
 
 use crate::text;
-use std::collections::HashSet;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -35,10 +34,9 @@ pub fn volatile_accesses(text: &str) -> impl Iterator<Item = &str> {
     text.lines().filter(|line| line.contains("={v}") && !line.contains("CLOBBER"))
 }
 
-/// The `LINE:COLUMN` of each of those, in a dump that has the flag `lineno`.
-pub fn volatile_places(dump: &str) -> HashSet<&str> {
-    let place = |line| Some(regex!(r":(\d+:\d+)( discrim \d+)?\] ").captures(line)?.get(1)?.as_str());
-    volatile_accesses(dump).filter_map(place).collect()
+/// The `LINE:COLUMN` of a statement, in a dump that has the flag `lineno`.
+pub fn place_of(statement: &str) -> Option<&str> {
+    Some(regex!(r":(\d+:\d+)( discrim \d+)?\] ").captures(statement)?.get(1)?.as_str())
 }
 
 /// Such a dump as it would be without that flag.

@@ -1,7 +1,7 @@
 //! Which local variables another thread could reach, going by GCC's dump of the optimised functions.
 
 use super::dumps;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// Each function's text, by its name in assembly.
 pub struct Escapes<'a>(HashMap<&'a str, &'a str>);
@@ -9,6 +9,34 @@ pub struct Escapes<'a>(HashMap<&'a str, &'a str>);
 impl<'a> Escapes<'a> {
     pub fn new(dump: &'a str) -> Self {
         Self(dumps::functions(dump).collect())
+    }
+
+    /// The place of each `volatile` statement whose target may be shared, in the same `dump` with the flag `lineno`. A dump does not
+    /// tell a local variable from a global of its name, so that must be no part of a symbol that the `listing` uses.
+    pub fn shared_places<'d>(&self, dump: &'d str, listing: &str) -> HashSet<&'d str> {
+        let symbols = std::cell::LazyCell::new(|| {
+            let all = regex!(r#"\(symbol_ref\S* \("([^"]+)"\)"#).captures_iter(listing);
+            all.map(|it| it.extract::<1>().1[0]).collect::<HashSet<_>>()
+        });
+        let is_own = |function: &str, statement: &str| {
+            let statement = dumps::without_places(statement);
+            let name = variable(statement.split_once("={v}")?.0)?;
+            let mut declared =
+                regex!(r"(?m)^  (\w+) (?:[^=\n]* )?(\w+)(?:\[\d+\])*;$").captures_iter(self.0.get(function)?);
+            let is_own = !name.starts_with('_')
+                && declared.any(|it| it[2] == *name && !matches!(&it[1], "static" | "extern" | "return"))
+                && self.is_private(function, name)
+                && !symbols.iter().any(|it| {
+                    *it == name
+                        || it.contains(&format!("{}{name}", name.len()))
+                        || it.starts_with(&format!("{name}."))
+                });
+            is_own.then_some(())
+        };
+        let shared = dumps::functions(dump).flat_map(|(function, body)| {
+            dumps::volatile_accesses(body).filter(move |it| is_own(function, it).is_none())
+        });
+        shared.filter_map(dumps::place_of).collect()
     }
 
     /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame.

@@ -13,11 +13,12 @@ use crate::{handwritten, notes, text};
 /// The assembly of a marked object, given the `listing` that `-dP` made, and the `dump` of its optimised functions, with their lines.
 /// An `obstacle` may have been found already.
 pub fn mark(listing: &str, dump: &str, atomic_volatile: bool, obstacle: Option<String>) -> String {
-    let volatile_places = &dumps::volatile_places(dump);
     let statements =
         dumps::volatile_accesses(dump).next().map(|_| dumps::without_places(dump)).unwrap_or_default();
+    let escapes = &Escapes::new(&statements);
+    let volatile_places = &escapes.shared_places(dump, listing);
     let mut marker = Marker {
-        scope: Scope { function: "", escapes: &Escapes::new(&statements), volatile_places, atomic_volatile },
+        scope: Scope { function: "", escapes, volatile_places, atomic_volatile },
         source: None,
         sites: Sites::default(),
         obstacle: obstacle.map(|reason| (None, reason)),

@@ -105,17 +105,23 @@ pub fn with_stand_ins(mut stand_ins: StandIns) -> StandIns {
     stand_ins
 }
 
-/// The function that the loader has bound a name to. A program that is not position-independent may give its own stub for it,
-/// which would lead back to the wrapper.
+/// The function that the loader has bound a name to, if that is libc's or this library's. One of the program's may take other arguments,
+/// or be a stub that leads back to the wrapper.
 fn preferred(name: &CStr) -> Option<StandIn> {
     const RTLD_DL_SYMENT: c_int = 1;
     let mut symbol: *mut c_void = std::ptr::null_mut();
-    // SAFETY: the name is a C string, all zeroes is a description, and the symbol is null or one of a loaded file's.
+    // SAFETY: the name is a C string, all zeroes is a description, and the symbol is null or one of a loaded file's, which has a name.
     unsafe {
-        let found = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
-        libc::dladdr1(found, &mut std::mem::zeroed(), &mut symbol, RTLD_DL_SYMENT);
+        let (found, mut file) = (libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()), std::mem::zeroed());
+        libc::dladdr1(found, &mut file, &mut symbol, RTLD_DL_SYMENT);
         let is_stub = symbol.cast::<libc::Elf64_Sym>().as_ref()?.st_shndx == 0;
-        (!is_stub).then_some(StandIn { real: found.addr(), ours: found.addr() })
+        let defines = |mark: &CStr| {
+            let mut other: libc::Dl_info = std::mem::zeroed();
+            libc::dladdr(libc::dlsym(libc::RTLD_DEFAULT, mark.as_ptr()), &mut other);
+            other.dli_fbase == file.dli_fbase
+        };
+        let is_known = defines(c"gnu_get_libc_version") || defines(c"lockclock_region");
+        (is_known && !is_stub).then_some(StandIn { real: found.addr(), ours: found.addr() })
     }
 }
 
