@@ -46,15 +46,20 @@ static uint64_t add_one(uint64_t *counter) {
 }
 
 /* Some tickets are drawn in the middle of a section, which must stay whole. */
-static void draw_ticket(void) {
-    int counter = draw(&me, COUNTERS), locked = !draw(&me, 4);
-    if (locked) acquire(&me, &stage.pairing), stage.pair[0]++;
+static void take_ticket(int may_lock) {
+    int counter = draw(&me, COUNTERS), locked = !draw(&me, 4) && may_lock;
+    if (locked) acquire(&me, &stage.pairing), stage.pair[0]++, record(&me, "j\n");
     record(&me, "t %d\n", counter);
     record(&me, "T %d %lu\n", counter, add_one(&stage.counters[counter]));
     if (!locked) return;
     REQUIRE(&me, stage.pair[0] == ++stage.pair[1], "3 half of a section with an atomic in it was kept");
     release(&me, &stage.pairing);
+    record(&me, "J\n");
 }
+
+static void draw_ticket(void) { take_ticket(1); }
+
+static void draw_unlocked_ticket(void) { take_ticket(0); }
 
 /* The note is written unlocked, and only the exchange publishes it. */
 static void exchange_note(void) {
@@ -148,6 +153,7 @@ static void *work(void *index) {
     static void (*const chores[])(void) = {
         ['t'] = draw_ticket, ['e'] = exchange_note,     ['w'] = write_line,  ['p'] = print_turn,
         ['s'] = send_signal, ['m'] = store_in_the_file, ['c'] = start_child, ['r'] = move_file,
+        ['u'] = draw_unlocked_ticket,
     };
     const char *letters = setting("only", "tewpsmc");
     me = enrol((intptr_t)index);

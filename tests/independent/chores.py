@@ -15,10 +15,9 @@ def rows(path):
     return [line.split() for line in path.read_text().split("\n")[:-1]]
 
 
-def ends_at_a_ticket(folder: Path, worker: int) -> bool:
-    """A signal's handler may have run since."""
-    kinds = [kind for kind, *_ in rows(folder / f"{worker}.record") if kind != "G"]
-    return kinds[-1] in ("t", "T")
+def ends_at_a_locked_ticket(folder: Path, worker: int) -> bool:
+    """Whether the worker had begun to draw one in a section, and that section's unlock had not returned."""
+    return [kind for kind, *_ in rows(folder / f"{worker}.record") if kind in ("j", "J")][-1:] == ["j"]
 
 
 class Chores:

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from chores import Chores, ends_at_a_ticket
+from chores import Chores, ends_at_a_locked_ticket
 from history import History, load
 from machines import Violation
 
@@ -139,7 +139,7 @@ def relay(**settings):
 
 
 def chores(**settings):
-    return Client("chores", partial(named_arguments, settings), judge_chores, aimed=0, may_be_cut=ends_at_a_ticket)
+    return Client("chores", partial(named_arguments, settings), judge_chores, aimed=0, may_be_cut=ends_at_a_locked_ticket)
 
 
 def folios(**settings):

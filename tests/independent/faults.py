@@ -119,6 +119,8 @@ class Job:
 
     def allow_for_cut_section(self):
         """The record of the thread that is named must bear that out."""
+        if self.scenario.harmless:
+            return
         said = "".join(machine.log.read_text() for machine in self.spared)
         named = re.search(r"thread (\d+) .* cannot be discarded", said)
         statuses = {machine.launcher.returncode for machine in self.spared if not machine.running()}

@@ -184,6 +184,8 @@ TOGETHER = {  # neighbours share a node, and so its image
     "chores": {"client": chores(), "workers": 11, "per_node": 2, "threads": True},
     "atomics": {"client": chores(only="te"), "workers": 17, "per_node": 3, "threads": True},
 }
+# Those two may stop at a section that a ticket has cut. These must finish.
+UNCUT = {"chores": chores(only="uewpsmc"), "atomics": chores(only="ue")}
 STOPPING = {**TOGETHER, "crew": {"client": crew(), "workers": 12, "per_node": 2, "threads": True}}
 AHEAD, ENDINGS = ("--run-ahead",), ("kill", "cut", "pause", "mute", "kill-worker", "deafen", "kill-node")
 SQUALL = {**STORM, "faults": (*WEATHERS, "hiccup", "blink"), "timeout_s": 5, "on_failure": "stop"}
@@ -192,6 +194,9 @@ for number, (name, load) in enumerate(TOGETHER.items()):
         drops = [DROPS[(number + 4 * turn + at) % len(DROPS)] for at in range(2)]
         faults = (WEATHERS[(number + turn) % len(WEATHERS)], "kill-worker", *drops, "hiccup", "kill")
         FULL.append(Scenario(f"together-{name}-{turn}", 400 + 2 * number + turn, faults, **load))
+        if name in UNCUT:
+            twin = {**load, "client": UNCUT[name]}
+            FULL.append(Scenario(f"together-{name}-uncut-{turn}", 400 + 2 * number + turn, faults, **twin))
     if not load.get("threads"):
         FULL.append(Scenario(f"together-{name}-disks", 430 + number, ("hiccup",), ("old", "empty"), **load))
 for number, (name, load) in enumerate(STOPPING.items()):
@@ -227,8 +232,8 @@ PAIRED = {**LIGHT, "per_node": 2}
 SHORT += [
     Scenario("short-relay", 7, ("stall", "kill"), client=relay(team=2, gap=4), **PAIRED),
     Scenario("short-chores", 8, ("kill-worker", "kill"), client=chores(), threads=True, **PAIRED),
-    # With no ticket no section is cut, so this one must finish.
-    Scenario("short-chores-uncut", 8, ("kill-worker", "kill"), client=chores(only="ewpsmc"), threads=True, **PAIRED),
+    # Its tickets are unlocked and cut no section, so this one must finish.
+    Scenario("short-chores-uncut", 8, ("kill-worker", "kill"), client=chores(only="uewpsmc"), threads=True, **PAIRED),
     Scenario("short-crew", 9, ("stall", CALM), client=crew(), threads=True, on_failure="stop", fatal="kill", **PAIRED),
     Scenario("short-sweeps", 12, ("loss",), client=sweeps(), on_failure="stop", options=AHEAD, **PAIRED),
     Scenario("short-ahead", 10, ("stall",), on_failure="stop", options=AHEAD, fatal="cut", **PAIRED),

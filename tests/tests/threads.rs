@@ -297,6 +297,8 @@ fn a_consumer_that_waits_for_held_back_bytes_keeps_no_producer_from_its_queue() 
 fn the_result_of_a_large_atomic_goes_with_a_dead_holders_section() {
     let job = Program::new("large_result.c").run("--on-failure continue --failure-timeout 1h", "");
     assert_eq!(job.success(), "0 0 0 0\n");
+    let job = Program::new("large_result.c").run("--on-failure continue --failure-timeout 1h", "lives");
+    assert_eq!(job.success(), "1 7 7 8\n");
 }
 
 #[test]
