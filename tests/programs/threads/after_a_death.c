@@ -62,19 +62,6 @@ static void member_of_a_new_team_never_came(void) {
     CHECK(finish(survivor) == (void *)EOWNERDEAD);
 }
 
-static void member_never_came_while_main_polls(void) {
-    static pthread_cond_t never = PTHREAD_COND_INITIALIZER;
-    pthread_barrier_init(&barrier, NULL, 2);
-    pthread_t survivor = start(meet, NULL);
-    start(die, NULL);
-    pthread_mutex_lock(&mutex);
-    while (sem_trywait(&done)) {
-        struct timespec deadline = after_ms(CLOCK_REALTIME, 400);
-        pthread_cond_timedwait(&never, &mutex, &deadline);
-    }
-    CHECK(finish(survivor) == (void *)EOWNERDEAD);
-}
-
 static void *end_holding(void *unused) { return pthread_mutex_lock(&mutex), unused; }
 
 static void *repair_and_die(void *unlocks) {

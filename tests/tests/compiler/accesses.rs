@@ -119,7 +119,7 @@ fn an_assignment_to_a_whole_volatile_object_is_seen(project: &Project) {
 fn but_not_one_to_a_local_variable_that_is_not_lent() {
     let project = Project::new(Family::Gcc);
     for (body, has_call) in [
-        ("volatile char own[500] = {0}; return own[i];", false),
+        ("volatile long own[64] = {0}; return own[i];", false),
         ("volatile char own[50000] = {0}; return own[i];", false),
         ("struct box own = box; return own.at[i];", false),
         ("volatile char own[500] = {0}; return lend(own);", true),

@@ -93,7 +93,7 @@ impl Scope<'_> {
         if !self.atomic_volatile {
             None
         } else if instruction.starts_with("\trep") {
-            let target = regex!(r"\(set \(mem/v.* \[\d+ (\w+)\+0 ").captures(rtl);
+            let target = regex!(r"\(set \(mem/v.* \[\d+ (\w+)\+\d+ ").captures(rtl);
             let is_own = target.is_some_and(|it| self.escapes.is_private(self.function, &it[1]))
                 && is_shared() == Some(false);
             (rtl.contains("(set (mem/v") && !is_own).then_some("-1(%rdi)")

@@ -122,8 +122,6 @@ pub(crate) struct Client {
     pub has_cut_section: bool,
     /// The ticks for which it has waited for a lock or a signal, once a worker has died.
     pub slept: u32,
-    /// Those with which its next wait for a signal begins. Waits that end by their deadlines add up.
-    pub slept_in_vain: u32,
     /// The bytes of its own stack in the release that is being saved.
     pub frames: Changes,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
@@ -153,13 +151,6 @@ impl Client {
             (&Task::Answer(Question::Barrier(barrier)), _) | (_, Some((barrier, None))) => Some(barrier),
             _ => None,
         }
-    }
-
-    /// It has left a condition variable's queue.
-    pub fn end_wait(&mut self, wait: WaitId) -> Outcome {
-        let outcome = self.waiter.end_wait(wait);
-        self.slept_in_vain = if outcome.is_ok() { 0 } else { self.slept.min(LONG_SLEEP - 1) };
-        outcome
     }
 
     /// It is about to be answered.

@@ -296,7 +296,9 @@ impl Agent {
                 self.clients.of(worker).waiter.dequeue(worker, wait, cx);
                 return Continue(Task::Dequeue(wait));
             }
-            Task::Dequeue(wait) if is_answered => (self.clients.of(worker).end_wait(wait), Done::default()),
+            Task::Dequeue(wait) if is_answered => {
+                (self.clients.of(worker).waiter.end_wait(wait), Done::default())
+            }
             Task::Wake(outcome) if self.meshes.may_run(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, None, cx));
                 return Continue(Task::Idle);

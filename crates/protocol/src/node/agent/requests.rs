@@ -100,7 +100,7 @@ impl Agent {
                 client.waiter.begin_wait(cond, wait);
                 self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker, wait), cx);
             }
-            Request::Sleep(wait) => (client.task, client.slept) = (Task::Sleep(wait), client.slept_in_vain),
+            Request::Sleep(wait) => client.task = Task::Sleep(wait),
             Request::Signal { cond, all } => {
                 self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx)
             }
