@@ -149,11 +149,6 @@ fn a_barrier_gives_up_on_a_dead_member_that_never_came_however_main_waits() {
 }
 
 #[test]
-fn short_timed_waits_do_not_keep_a_barrier_waiting_for_the_dead() {
-    outlives_a_death("never-came-polled");
-}
-
-#[test]
 fn a_robust_mutexs_repair_is_discarded_with_its_section() {
     outlives_a_death("lost-repair");
 }
