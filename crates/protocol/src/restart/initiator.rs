@@ -529,7 +529,9 @@ impl<D: Driver> Initiator<'_, D> {
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
         match self.ask(Order::Store).await? {
             Ok(_) => Ok(Manifest { cost, workers, ..manifest }),
-            Err(what) if what == HAS_ENDED || what.ends_with(HAS_SEEN_SIGTERM) => {
+            Err(what)
+                if what == HAS_ENDED || what == super::MAY_BE_ENDING || what.ends_with(HAS_SEEN_SIGTERM) =>
+            {
                 Err(Failure::Obstacle(what))
             }
             Err(what) => Err(self.term.stop(what).into()),

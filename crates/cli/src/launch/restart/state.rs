@@ -101,7 +101,7 @@ impl State {
     /// Fails if a checkpoint on disk from before a Ctrl-C or a hangup is worth more than one from now.
     pub fn check_answering(&self) -> Result<(), Failure> {
         if self.has_data && self.can_go_back() && crate::launch::signals::may_be_ending() {
-            return Err(Failure::Obstacle("the program may be ending in answer to SIGINT or SIGHUP".into()));
+            return Err(Failure::Obstacle(restart::MAY_BE_ENDING.into()));
         }
         Ok(())
     }
