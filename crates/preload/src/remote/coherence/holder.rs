@@ -3,8 +3,8 @@
 use super::caches::Subject;
 use super::lengths;
 use super::messages::{Grant, Key, Message, Recall, Right, Want};
-use super::post::send_to_manager;
-use crate::base::context::{Flag, ProcessWide};
+use super::post::{IS_OVER, send_to_manager};
+use crate::base::context::ProcessWide;
 use crate::base::system_call::borrow;
 use crate::remote::caller::{INTERRUPT_POLL, Mortality, has_job_ended};
 use crate::remote::{descriptors, handover};
@@ -51,8 +51,6 @@ impl Token {
 /// With the count of this process's moves. The manager forgets all when the job goes back.
 static TOKENS: ProcessWide<(u32, BTreeMap<Key, Token>)> = ProcessWide::new((0, BTreeMap::new()));
 static CHANGED: LazyLock<Event> = LazyLock::new(Event::default);
-/// Whether the job has ended, so that nobody is left to ask.
-pub static IS_OVER: Flag = Flag::new();
 
 fn with_tokens<R>(work: impl FnOnce(&mut BTreeMap<Key, Token>) -> R) -> R {
     TOKENS.with(|(moves, tokens)| {

@@ -6,7 +6,7 @@
 
 use super::caches::Subject;
 use super::messages::{Key, Message};
-use super::post::send_to_manager;
+use super::post::{IS_OVER, send_to_manager};
 use crate::base::file_systems::known_kind;
 use crate::base::stop;
 use crate::remote::parked;
@@ -17,7 +17,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 /// To be called by a writer that closes the file, or gives up its token.
 pub fn report(key: Key, subject: Subject) {
     if known_kind(key.cache.device) == Some(libc::FUSE_SUPER_MAGIC)
-        && !super::holder::IS_OVER.get()
+        && !IS_OVER.get()
         && let Ok(status) = subject.status()
     {
         send_to_manager(key, Message::Length(status.st_size as u64));

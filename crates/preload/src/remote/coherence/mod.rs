@@ -216,7 +216,7 @@ pub fn forget(worker: WorkerId) {
 
 /// What this process flushes from now on has no token.
 pub fn note_jobs_end() {
-    holder::IS_OVER.set(true);
+    post::IS_OVER.set(true);
 }
 
 /// Whether this process must stay, for a file that it has removed and that is open on another machine.

@@ -2,7 +2,7 @@
 
 use super::manager::{Manager, Order};
 use super::messages::{Key, Message};
-use crate::base::context::{MAIN, ProcessWide, me};
+use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::remote::caller::main;
 use crate::remote::pieces::Kind;
 use lockclock::runtime::mail;
@@ -11,6 +11,8 @@ use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_sys::clock;
 use std::collections::BTreeMap;
 
+/// Whether the job has ended, so that nobody is left to ask.
+pub static IS_OVER: Flag = Flag::new();
 /// In `main`'s process: the manager and its living clients, since the process last moved.
 #[derive(Default)]
 struct Office {
