@@ -47,6 +47,15 @@ int main(int count, char **words) {
         while (!is_asked && access("stop", F_OK)) usleep(10000);
         return is_asked ? await("tidy"), 3 : 0;
     }
+    if (is("outlives")) {
+        signal(SIGTERM, leave);
+        fputs("begun\n", stderr);
+        await("install");
+        signal(SIGHUP, note);
+        fputs("ready\n", stderr);
+        while (!is_asked) usleep(10000);
+        fputs("asked\n", stderr), rest(NULL);
+    }
     if (is("stops") && !fork()) raise(SIGSTOP), execlp("true", "true", NULL);
     if (is("blocks")) pthread_sigmask(SIG_BLOCK, &all, NULL);
     if (is("prints") || is("system")) signal(SIGTERM, leave), signal(SIGINT, SIG_DFL);

@@ -123,7 +123,9 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
     forget_saved(term)?;
     for it in kept().iter_mut() {
         // A program must not be spared an end for want of a handler. It may have been about to die when the job went back.
-        if !it.signal.asks_for_end() {
+        // But many outlive a hangup, and must not die of it now that they are back before their handler.
+        let is_past_hangup = it.signal.number == libc::SIGHUP && it.follows.is_some();
+        if is_past_hangup || !it.signal.asks_for_end() {
             it.mark = Mark::Replayed;
         }
         (it.follows, it.reached) = (None, BTreeSet::new());

@@ -1,0 +1,6 @@
+#include "gate.h"
+
+int main(void) {
+    gate("one");
+    sleep(3);
+}
