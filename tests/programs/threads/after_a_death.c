@@ -62,19 +62,6 @@ static void member_of_a_new_team_never_came(void) {
     CHECK(finish(survivor) == (void *)EOWNERDEAD);
 }
 
-static void member_never_came_while_main_polls(void) {
-    static pthread_cond_t never = PTHREAD_COND_INITIALIZER;
-    pthread_barrier_init(&barrier, NULL, 2);
-    pthread_t survivor = start(meet, NULL);
-    start(die, NULL);
-    pthread_mutex_lock(&mutex);
-    while (sem_trywait(&done)) {
-        struct timespec deadline = after_ms(CLOCK_REALTIME, 400);
-        pthread_cond_timedwait(&never, &mutex, &deadline);
-    }
-    CHECK(finish(survivor) == (void *)EOWNERDEAD);
-}
-
 static void *end_holding(void *unused) { return pthread_mutex_lock(&mutex), unused; }
 
 static void *repair_and_die(void *unlocks) {
@@ -210,17 +197,19 @@ int main(int count, char **arguments) {
     CHECK(count == 2);
     handle_deaths();
     if (!strcmp(arguments[1], "late-member")) late_member();
-    if (!strcmp(arguments[1], "never-came")) member_never_came(0);
-    if (!strcmp(arguments[1], "never-came-timed")) member_never_came(1);
-    if (!strcmp(arguments[1], "never-came-watched")) member_never_came_while_main_keeps_watch();
-    if (!strcmp(arguments[1], "new-team")) member_of_a_new_team_never_came();
-    if (!strcmp(arguments[1], "keeps-watch")) member_keeps_watch();
-    if (!strcmp(arguments[1], "first-child")) start(start_auditor_and_die, NULL), sem_wait(&done);
-    if (!strcmp(arguments[1], "half-unmapped")) half_unmapped();
-    if (!strcmp(arguments[1], "half-synced")) half_synced();
-    if (!strcmp(arguments[1], "exit")) registered_twice(exit);
-    if (!strcmp(arguments[1], "quick-exit")) registered_twice(quick_exit);
-    if (!strcmp(arguments[1], "alarm")) alarms();
-    if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);
+    else if (!strcmp(arguments[1], "never-came")) member_never_came(0);
+    else if (!strcmp(arguments[1], "never-came-timed")) member_never_came(1);
+    else if (!strcmp(arguments[1], "never-came-watched")) member_never_came_while_main_keeps_watch();
+    else if (!strcmp(arguments[1], "new-team")) member_of_a_new_team_never_came();
+    else if (!strcmp(arguments[1], "keeps-watch")) member_keeps_watch();
+    else if (!strcmp(arguments[1], "first-child")) start(start_auditor_and_die, NULL), sem_wait(&done);
+    else if (!strcmp(arguments[1], "half-unmapped")) half_unmapped();
+    else if (!strcmp(arguments[1], "half-synced")) half_synced();
+    else if (!strcmp(arguments[1], "exit")) registered_twice(exit);
+    else if (!strcmp(arguments[1], "quick-exit")) registered_twice(quick_exit);
+    else if (!strcmp(arguments[1], "lost-repair")) lost_repair();
+    else if (!strcmp(arguments[1], "alarm")) alarms();
+    else if (!strcmp(arguments[1], "futex")) pthread_join(start(take_word, arguments), NULL), take_word(NULL);
+    else CHECK(!"a story");
     return 0;
 }
