@@ -48,9 +48,10 @@ int main(int count, char **words) {
         return is_asked ? await("tidy"), 3 : 0;
     }
     if (is("outlives")) {
-        signal(SIGTERM, leave);
+        signal(SIGTERM, note);
         fputs("begun\n", stderr);
-        await("install");
+        for (; access("install", F_OK); usleep(10000))
+            if (is_asked) return 42;
         signal(SIGHUP, note);
         fputs("ready\n", stderr);
         while (!is_asked) usleep(10000);
