@@ -48,14 +48,11 @@ int main(int count, char **words) {
         return is_asked ? await("tidy"), 3 : 0;
     }
     if (is("outlives")) {
-        signal(SIGTERM, note);
-        fputs("begun\n", stderr);
-        for (; access("install", F_OK); usleep(10000))
-            if (is_asked) return 42;
+        sleep(1); /* Stands for work before it has a handler. */
         signal(SIGHUP, note);
         fputs("ready\n", stderr);
-        while (!is_asked) usleep(10000);
-        fputs("asked\n", stderr), rest(NULL);
+        while (!is_asked && access("stop", F_OK)) usleep(10000);
+        return fputs("asked\n", stderr), await("stop"), 0;
     }
     if (is("stops") && !fork()) raise(SIGSTOP), execlp("true", "true", NULL);
     if (is("blocks")) pthread_sigmask(SIG_BLOCK, &all, NULL);

@@ -284,18 +284,15 @@ fn a_job_is_resumed_from_before_the_ctrl_c_that_it_has_answered() {
 #[test]
 fn a_hangup_that_was_handled_spares_a_job_that_goes_back_to_before_its_handler() {
     let sandbox = with_answers();
-    fs::write(sandbox.path("install"), "").unwrap();
     let options = format!("--name {} --on-failure restart --checkpoint-every 1h", sandbox.job_name());
     let job = [start(&sandbox, &format!("{options} -- ./answers outlives"))];
     await_lines(&job, "ready\n", 1);
     signal(job[0].pid(), Signal::HUP);
     await_lines(&job, "asked\n", 1);
-    fs::remove_file(sandbox.path("install")).unwrap();
     kill(&sandbox, "KILL", &await_workers(&sandbox, 1)["nodes"][1]["pid"].to_string());
-    await_lines(&job, "begun\n", 2);
-    // Signals are passed on in order, so this one comes after the hangup's replay.
-    signal(job[0].pid(), Signal::TERM);
-    assert_eq!(job.map(|it| it.finish().status.code()), [Some(42)]);
+    await_lines(&job, "ready\n", 2);
+    fs::write(sandbox.path("stop"), "").unwrap();
+    assert_eq!(job.map(|it| it.finish().status.code()), [Some(0)]);
 }
 
 #[test]
