@@ -369,3 +369,6 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [A rank's thread that waits makes way](1821-a-wait-makes-way.md)
 - [Hand-overs between ranks](1822-hand-overs-between-ranks.md)
 - [Rounds without barriers](1823-rounds-without-barriers.md)
+- [What a lock guards](1840-what-a-lock-guards.md)
+- [A machine that cannot write its checkpoint](1860-a-machine-that-cannot-write.md)
+- [What the fixes cost, and how they were checked](1870-what-the-fixes-cost.md)
