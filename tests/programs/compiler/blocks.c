@@ -15,7 +15,13 @@
 
 struct { int words[30000]; } plain, copy;
 
+volatile struct Message { long body[2000], ready; } inbox;
+
+__attribute__((noinline)) struct Message make(void) { return (struct Message){.ready = 1}; }
+
 int main(void) {
     ASSIGN(2) ASSIGN(301) ASSIGN(30000)
     copy = plain, CHECK(!calls());
+    inbox = make();
+    CHECK(edges() == 2 && inbox.ready);
 }

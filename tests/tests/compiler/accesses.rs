@@ -95,6 +95,9 @@ fn a_fortran_file_is_unknown_if_gfortran_hides_a_volatile_access() {
         "volatile :: plain; plain = 1",
         "integer, volatile :: own(n); own(1) = 1",
         "character(4), volatile, save :: word; word = 'go'",
+        "read *, n, flag",
+        "read *, (flags(i), i = 1, n)",
+        "namelist /all/ flag; read (*, nml=all)",
         "associate (mine => flags(n)); mine = 1; end associate",
         "integer, volatile :: own; call lend(own)\n!$omp parallel\nown = 1\n!$omp end parallel\ncontinue",
     ] {
@@ -104,8 +107,25 @@ fn a_fortran_file_is_unknown_if_gfortran_hides_a_volatile_access() {
     assert!(build("-fno-atomic-volatile", "done(n) = 1").is_empty());
     let shown =
         "integer, volatile :: own; flags = 0; flags(n) = flag; whole%part = plain; call lend(flag, flags(n))
-        !$omp parallel\nown = flag + near\n!$omp end parallel\nprint *, flag";
+        !$omp parallel\nown = flag + near\n!$omp end parallel\nread *, plain; print *, flag";
     assert!(["-O0", "-O3 -g -fcheck=all"].iter().all(|flags| build(flags, shown).is_empty()));
+}
+
+#[test]
+fn so_it_is_if_another_file_has_declared_that_variable() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let project = Project::new(Family::Gcc);
+    project.write("board.f90", "module board; integer :: plain; character(4), volatile :: word; end");
+    project.write("flags.inc", "character(4), volatile, save :: own");
+    for (body, is_marked) in
+        [("include 'flags.inc'\nown = 'go'", false), ("word = 'go'", false), ("plain = 1", true)]
+    {
+        project.write("tell.f90", &format!("subroutine tell\nuse board\n{body}\nend"));
+        project.shell("gfortran -fsyntax-only board.f90; lockclock fc -shared -fPIC tell.f90").success();
+        assert_eq!(project.unmarked("a.out").unwrap().is_empty(), is_marked, "{body}");
+    }
 }
 
 fn an_assignment_to_a_whole_volatile_object_is_seen(project: &Project) {

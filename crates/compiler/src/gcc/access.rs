@@ -31,6 +31,8 @@ pub struct Scope<'a> {
     pub escapes: &'a Escapes<'a>,
     /// The `LINE:COLUMN` of each statement that has a `volatile` operand, and a target that may be shared.
     pub volatile_places: &'a HashSet<&'a str>,
+    /// Those of them at which a function makes its result in that target.
+    pub result_places: &'a HashSet<&'a str>,
     pub atomic_volatile: bool,
 }
 
@@ -84,12 +86,13 @@ impl Scope<'_> {
         Some(Access { operation, bytes, order })
     }
 
-    /// If the instruction copies or fills a whole object at `%rdi` for a `volatile` assignment: an address within that afterwards.
+    /// If the instruction copies, fills or makes a whole object at `%rdi` for a `volatile` assignment: an address within that afterwards.
     pub fn stores_block(&self, rtl: &str, instruction: &str) -> Option<&'static str> {
-        let is_shared = || {
+        let is_among = |places: &HashSet<&str>| {
             let place = regex!(r#"":(\d+:\d+) "#).captures(rtl);
-            place.map(|place| self.volatile_places.contains(&place[1]))
+            place.map(|place| places.contains(&place[1]))
         };
+        let is_shared = || is_among(self.volatile_places);
         if !self.atomic_volatile {
             None
         } else if instruction.starts_with("\trep") {
@@ -97,10 +100,11 @@ impl Scope<'_> {
             let is_own = target.is_some_and(|it| self.escapes.is_private(self.function, &it[1]))
                 && is_shared() == Some(false);
             (rtl.contains("(set (mem/v") && !is_own).then_some("-1(%rdi)")
+        } else if instruction.starts_with("\tcall") {
+            let is_copy = regex!(r"[ _]mem(cpy|move|set) S1 ").is_match(rtl);
+            is_among(if is_copy { self.volatile_places } else { self.result_places })?.then_some("(%rax)")
         } else {
-            let is_copy =
-                instruction.starts_with("\tcall") && regex!(r"[ _]mem(cpy|move|set) S1 ").is_match(rtl);
-            (is_copy && is_shared() == Some(true)).then_some("(%rax)")
+            None
         }
     }
 

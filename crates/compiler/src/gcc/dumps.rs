@@ -34,6 +34,11 @@ pub fn volatile_accesses(text: &str) -> impl Iterator<Item = &str> {
     text.lines().filter(|line| line.contains("={v}") && !line.contains("CLOBBER"))
 }
 
+/// Whether a statement gives a function its target's address, so that the result is made there.
+pub fn is_made_in_place(statement: &str) -> bool {
+    statement.contains("[return slot optimization]")
+}
+
 /// The `LINE:COLUMN` of a statement, in a dump that has the flag `lineno`.
 pub fn place_of(statement: &str) -> Option<&str> {
     Some(regex!(r":(\d+:\d+)( discrim \d+)?\] ").captures(statement)?.get(1)?.as_str())

@@ -11,9 +11,9 @@ impl<'a> Escapes<'a> {
         Self(dumps::functions(dump).collect())
     }
 
-    /// The place of each `volatile` statement whose target may be shared, in the same `dump` with the flag `lineno`. A dump does not
+    /// Each `volatile` statement whose target may be shared, in the same `dump` with the flag `lineno`. A dump does not
     /// tell a local variable from a global of its name, so that must be no part of a symbol that the `listing` uses.
-    pub fn shared_places<'d>(&self, dump: &'d str, listing: &str) -> HashSet<&'d str> {
+    pub fn shared_statements<'d>(&self, dump: &'d str, listing: &str) -> Vec<&'d str> {
         let symbols = std::cell::LazyCell::new(|| {
             let all = regex!(r#"\(symbol_ref\S* \("([^"]+)"\)"#).captures_iter(listing);
             all.map(|it| it.extract::<1>().1[0]).collect::<HashSet<_>>()
@@ -36,7 +36,7 @@ impl<'a> Escapes<'a> {
         let shared = dumps::functions(dump).flat_map(|(function, body)| {
             dumps::volatile_accesses(body).filter(move |it| is_own(function, it).is_none())
         });
-        shared.filter_map(dumps::place_of).collect()
+        shared.collect()
     }
 
     /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame.
@@ -44,8 +44,7 @@ impl<'a> Escapes<'a> {
         let Some(body) = self.0.get(function.strip_suffix(".cold").unwrap_or(function)) else { return false };
         let is_lent = |name| {
             // A function that makes its result in place is given the address too.
-            let results =
-                body.lines().filter(|line| line.contains("[return slot optimization]")).map(str::trim_start);
+            let results = body.lines().filter(|line| dumps::is_made_in_place(line)).map(str::trim_start);
             let mut lent = body.split('&').skip(1).chain(results);
             lent.any(|taken| taken.starts_with(name) && words(taken).next() == Some(name))
         };

@@ -5,16 +5,20 @@
 
 use super::dumps;
 use crate::step::Step;
-use crate::text;
 use std::collections::HashMap;
 use std::path::Path;
 use std::process::Stdio;
 
 /// Why the file that `compiler` has compiled cannot be marked. `statements` is its dump, from before they were optimised.
 pub fn obstacle(compiler: &Step, statements: &str) -> Option<String> {
+    let Some(symbols) = symbols(compiler) else {
+        return Some(
+            "has variables that gfortran cannot list, so that a volatile one could be missed".into(),
+        );
+    };
     let name = dumps::functions(statements)
         .find_map(|(_, body)| behind_pointer(body).map(String::from))
-        .or_else(|| named_plainly(&symbols(compiler)?, statements))?;
+        .or_else(|| named_plainly(&symbols, statements))?;
     Some(format!("has a volatile variable, `{name}`, whose accesses gfortran does not show"))
 }
 
@@ -36,15 +40,20 @@ fn behind_pointer(body: &str) -> Option<&str> {
     Some(variable.strip_suffix(".data").unwrap_or(variable))
 }
 
-/// The front end's list of each procedure's symbols, if the source has the word. That takes another run, and can be long.
+/// The front end's list of each procedure's symbols and code. That takes another run, for which a pipe is no source.
 fn symbols(compiler: &Step) -> Option<String> {
-    let source = Some(Path::new(compiler.arguments.first()?)).filter(|it| it.is_file())?;
-    text::read(source).ok().filter(|it| it.to_ascii_lowercase().contains("volatile"))?;
+    compiler.arguments.first().filter(|source| Path::new(source).is_file())?;
     let lister = compiler.with_value("-o", "/dev/null").with(["-fsyntax-only", "-fdump-fortran-original"]);
-    Some(String::from_utf8_lossy(&lister.output(Stdio::piped(), Stdio::null()).ok()?.stdout).into_owned())
+    let listed = lister.output(Stdio::piped(), Stdio::null()).ok().filter(|it| it.status.success())?;
+    Some(String::from_utf8_lossy(&listed.stdout).into_owned())
 }
 
-/// A volatile text, or a variable that only the user of its module has declared volatile.
+/// Whether the front end's `code` names this variable, as it does by `SCOPE:VARIABLE`.
+fn uses(code: &str, variable: &str) -> bool {
+    regex!(r"\w:(\w+)").captures_iter(code).any(|it| it[1] == *variable)
+}
+
+/// A volatile text, a variable that a `READ` stores to, or one that only the user of its module has declared volatile.
 fn named_plainly(symbols: &str, statements: &str) -> Option<String> {
     let is_plain_in = |procedure: &str, variable: &str| {
         let is_it = |operand: &str| regex!(r"^\w+").find(operand).is_some_and(|it| it.as_str() == variable);
@@ -56,15 +65,18 @@ fn named_plainly(symbols: &str, statements: &str) -> Option<String> {
         assignments
             .any(|it| it.extract::<2>().1.iter().any(|it| is_it(it) && !regex!(r"^\w+\.\d").is_match(it)))
     };
+    let reads = regex!(r"(?m)^[ \d]+READ (.*)((?s:.*?))DT_END").captures_iter(symbols);
+    let (controls, lists): (String, String) =
+        reads.map(|it| it.extract::<2>().1.into()).unzip::<&str, &str, _, _>();
     symbols.split("procedure name = ").find_map(|scope| {
         let procedure = scope.lines().next()?;
         let entries = regex!(r"symbol: '(\w+)'.*\n(.*)\n.*attributes: .* VOLATILE(.*)").captures_iter(scope);
         let [name, ..] = entries.map(|it| it.extract().1).find(|[name, kind, attributes]| {
-            if attributes.contains("USE-ASSOC") {
-                is_plain_in(procedure, name)
-            } else {
-                kind.contains("CHARACTER")
-            }
+            let is_modules = attributes.contains("USE-ASSOC");
+            kind.contains("CHARACTER") && (!is_modules || uses(symbols, name))
+                || is_modules && is_plain_in(procedure, name)
+                || uses(&lists, name)
+                || attributes.contains("IN-NAMELIST") && controls.contains(" NML=")
         })?;
         Some(name.into())
     })

@@ -16,9 +16,12 @@ pub fn mark(listing: &str, dump: &str, atomic_volatile: bool, obstacle: Option<S
     let statements =
         dumps::volatile_accesses(dump).next().map(|_| dumps::without_places(dump)).unwrap_or_default();
     let escapes = &Escapes::new(&statements);
-    let volatile_places = &escapes.shared_places(dump, listing);
+    let shared = escapes.shared_statements(dump, listing).into_iter();
+    let volatile_places = &shared.clone().filter_map(dumps::place_of).collect();
+    let result_places =
+        &shared.filter(|it| dumps::is_made_in_place(it)).filter_map(dumps::place_of).collect();
     let mut marker = Marker {
-        scope: Scope { function: "", escapes, volatile_places, atomic_volatile },
+        scope: Scope { function: "", escapes, volatile_places, result_places, atomic_volatile },
         source: None,
         sites: Sites::default(),
         obstacle: obstacle.map(|reason| (None, reason)),
