@@ -63,7 +63,7 @@ uninstall:
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs quick
 	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
-	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto $(CARGO) test --profile quick --workspace --no-fail-fast \
+	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto TESTED_VOLATILE=plain $(CARGO) test --profile quick --workspace --no-fail-fast \
 		--test threads --test openmp --test libraries --test packaged --test python --test imaging --test restart \
 		--test ranks --test faults --test disk
 	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_BUILD=plain $(CARGO) test --profile quick --workspace --no-fail-fast \

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the cases of tests/known_bugs, which are expected to fail, or those of tests/privileged, which must pass.
 
-A case is a folder AREA/RANK_NAME with a script `run`. That exits with 1 if its bug shows, 0 if it does not, and 2 if it could not tell.
+A case is a folder AREA/RANK_NAME with a script `run`. That exits with 1 if its bug shows, 0 if it does not, 2 if it could not tell, and 77 if it
+lacks a package that .ci/run does not install. A known bug must show, unless its README has a paragraph that begins with **Racy.**
 """
 import argparse
 import os
@@ -16,7 +17,11 @@ from pathlib import Path
 TESTS = Path(__file__).resolve().parent.parent
 PATIENCE_S = 420
 SHOWN_LINES = 20
-RIGHT, SHOWS, UNCLEAR = "right", "SHOWS", "UNCLEAR"
+RIGHT, SHOWS, UNCLEAR, SKIPPED = "right", "SHOWS", "UNCLEAR", "skipped"
+
+
+def is_racy(case: Path) -> bool:
+    return "\n**Racy.**" in (case / "README.md").read_text()
 
 
 def names_of(case):
@@ -39,7 +44,7 @@ def judge(case, arguments, expected):
         streams = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         script = subprocess.Popen([case / "run", *arguments], env=environment, start_new_session=True, **streams)
         try:
-            verdict = {0: RIGHT, 1: SHOWS}.get(script.wait(PATIENCE_S), UNCLEAR)
+            verdict = {0: RIGHT, 1: SHOWS, 77: SKIPPED}.get(script.wait(PATIENCE_S), UNCLEAR)
         except subprocess.TimeoutExpired:
             os.killpg(script.pid, signal.SIGKILL)
             verdict = UNCLEAR
@@ -69,11 +74,14 @@ def main():
         sys.exit("no case was chosen")
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = list(pool.map(lambda case: judge(case, arguments, expected), cases))
-    right, shown, unclear = map(verdicts.count, (RIGHT, SHOWS, UNCLEAR))
+    right, shown, unclear, skipped = map(verdicts.count, (RIGHT, SHOWS, UNCLEAR, SKIPPED))
     if expected == SHOWS:
-        print(f"of {len(cases)} known bugs {shown} showed, as expected; {right} did not this time, and {unclear} could not tell")
-        return int(shown == 0)
-    print(f"{options.folder}: {right} passed, {shown + unclear} failed")
+        print(f"of {len(cases)} known bugs {shown} showed, as expected; {right} did not, {unclear} could not tell, and {skipped} lacked a package")
+        failed = [case for case, verdict in zip(cases, verdicts) if verdict in (RIGHT, UNCLEAR) and not is_racy(case)]
+        for case in failed:
+            print(f"FAILED: {case.parent.name}/{case.name} is no race, and has not shown its bug")
+        return int(bool(failed))
+    print(f"{options.folder}: {right} passed, {len(cases) - right} failed")
     return int(right != len(cases))
 
 

@@ -45,8 +45,12 @@ pub fn builds_are_plain() -> bool {
     std::env::var_os("TESTED_BUILD").is_some_and(|it| it == "plain")
 }
 
-/// Test programs use `volatile` to force a plain load or store. One that synchronises by it needs `-fatomic-volatile`.
-const PLAIN_VOLATILE: &str = "-fno-atomic-volatile";
+/// Whether `source` is listed as one whose `volatile` only forces plain accesses, or `TESTED_VOLATILE=plain` says so of all.
+fn has_plain_volatile(source: &Path) -> bool {
+    let programs = repository().join("tests/programs");
+    std::env::var_os("TESTED_VOLATILE").is_some_and(|it| it == "plain")
+        || include_str!("../programs/plain_volatile.txt").lines().any(|it| programs.join(it) == source)
+}
 
 /// The root of the source tree.
 pub fn repository() -> &'static Path {
@@ -176,7 +180,8 @@ impl Sandbox {
         };
         let mut command = Command::new(if marked { self.path("lockclock") } else { plain.into() });
         if marked {
-            command.args([wrapper, PLAIN_VOLATILE]).env("XDG_CACHE_HOME", &*BUILT);
+            command.arg(wrapper).env("XDG_CACHE_HOME", &*BUILT);
+            command.args(has_plain_volatile(&source).then_some("-fno-atomic-volatile"));
         }
         let flags = flags.iter().filter(|&&flag| marked || flag != "-fatomic-volatile");
         command.args(["-O2", "-g", "-Wall", "-pthread", "-I"]).arg(repository().join("include"));
@@ -211,7 +216,7 @@ impl Sandbox {
     /// Starts a shell script, in which `$CC` compiles as [`Self::compile`] does.
     pub fn shell(&self, script: &str) -> Running {
         let script = script.replace("lockclock run ", &format!("lockclock {}", *RUN));
-        let marked = format!("{} cc {PLAIN_VOLATILE}", self.path("lockclock").display());
+        let marked = format!("{} cc", self.path("lockclock").display());
         let compiler = if builds_are_plain() { "cc" } else { &marked };
         Running::start(self.command("bash").args(["-ec", &script]).env("CC", compiler))
     }
