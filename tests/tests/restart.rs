@@ -64,6 +64,22 @@ fn a_job_without_a_checkpoint_goes_back_to_its_start() {
 }
 
 #[test]
+fn status_does_not_deny_a_job_that_goes_back() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/harness/count_until_told.c", &[]);
+    let name = sandbox.job_name();
+    let job = sandbox.start(&format!("run --nodes 4 --name {name} {RESTART} -- ./count_until_told"));
+    kill_mains_machine(&await_status(&sandbox, "main to run", |_| true));
+    eventually("the job to go back", || {
+        let asked = sandbox.run(&format!("status --name {name}"));
+        assert!(asked.status.success() || asked.stderr.contains("the job is running"), "{asked:?}");
+        (asked.stdout.contains(" restarts") && !asked.stdout.contains(" 0 restarts")).then_some(())
+    });
+    fs::write(sandbox.path("finish"), "").unwrap();
+    job.finish().success();
+}
+
+#[test]
 fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     let sandbox = Sandbox::new();
     let job = start_unwary(&sandbox, CHECKPOINTS, "150");

@@ -105,3 +105,13 @@ fn a_site_that_kills_a_step_at_a_failure_is_warned_of() {
     let finished = Sandbox::new().shell(&script).finish();
     assert!(finished.stderr.contains("give srun --kill-on-bad-exit=0"), "{finished:?}");
 }
+
+#[test]
+fn a_wrapper_that_would_leave_the_program_outside_the_job_is_named() {
+    let sandbox = Sandbox::new();
+    let is_named = |command| sandbox.run(&format!("run -- {command}")).stderr.contains("put it in front");
+    assert_eq!(
+        ["timeout 50 true", "env A=1 /bin/true", "env A=1", "echo true"].map(is_named),
+        [true, true, false, false]
+    );
+}

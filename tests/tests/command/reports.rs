@@ -79,3 +79,18 @@ fn a_report_to_the_commands_own_stream_follows_what_that_has() {
     let log = sandbox.shell(script).finish().success();
     assert!(log.starts_with("before\nduring\n") && log.contains("{\"exit_status\":0"), "{log}");
 }
+
+#[test]
+fn the_report_of_a_healthy_job_says_so() {
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+    let apart = [0, 1, 2].map(|index| format!("--hosts {hosts} --key-file key --host-index {index}"));
+    for commands in [&[String::new()][..], &["--on-failure restart".into()], &apart] {
+        let name = sandbox.job_name();
+        let start =
+            |own| sandbox.start(&format!("run --name {name} --report report --ranks 3 {own} -- ./counter 5"));
+        Vec::from_iter(commands.iter().map(start)).into_iter().for_each(|job| drop(job.finish().success()));
+        let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+        assert_eq!(report["under_replicated"], 0, "{commands:?}");
+        assert!((0..3).all(|slot| report["nodes"][slot]["responding"] == true), "{report}");
+    }
+}

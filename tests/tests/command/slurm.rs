@@ -213,3 +213,14 @@ fn so_does_the_limit_itself() {
         assert_eq!(output, "0 0 1\n");
     }
 }
+
+#[test]
+fn a_batch_script_that_a_step_has_submitted_is_no_part_of_that_step() {
+    let Some(site) = Site::new() else { return };
+    let submit = "sbatch -N1 -o said --wrap './lockclock run --ranks 2 -- ./counter 25'";
+    site.run(&format!(r#"srun -N3 sh -c "[ \$SLURM_NODEID != 0 ] || {submit}""#)).finish().success();
+    let said = || std::fs::read_to_string(site.sandbox.path("said")).ok();
+    let said =
+        eventually("the script", || said().filter(|it| it.contains("total") || it.contains("waiting")));
+    assert!(said.contains("total 50"), "{said}");
+}

@@ -85,6 +85,13 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     match find_program(&program[0]) {
         Ok(path) if setting.job.mode == Mode::Threads => {
             preflight::inspect(&path, setting.job.on_failure())?;
+            if preflight::is_wrapper(&path, &program[1..])? {
+                let name = path.display();
+                say(format_args!(
+                    "warning: {name} makes no threads, and a program that it starts runs on one machine, outside the job; \
+                     put it in front of `lockclock run`"
+                ));
+            }
         }
         Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
         _ => {}

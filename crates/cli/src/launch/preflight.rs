@@ -5,10 +5,12 @@ use anyhow::{Context, bail, ensure};
 use lockclock_marking::class::{Class, classify};
 use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};
+use lockclock_node::program::find_program;
 use lockclock_protocol::job::OnFailure;
 use object::elf::PT_INTERP;
 use object::read::elf::{ElfFile64, ProgramHeader};
 use object::{Architecture, Object, ObjectSymbol};
+use std::ffi::OsString;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -74,6 +76,21 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<()> {
         "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
     );
     Ok(())
+}
+
+/// Whether this program can make no thread, but can start one that its `arguments` name, as `time` does.
+pub fn is_wrapper(path: &Path, arguments: &[OsString]) -> anyhow::Result<bool> {
+    let bytes = read_loadable(path)?;
+    let program = Program::parse(&*bytes)?;
+    let makes_threads = |import: &object::Import| {
+        [&b"pthread_create"[..], b"dlopen"].contains(&import.name())
+            || !import.library().starts_with(b"libc.")
+                && !import.name().starts_with(b"_ITM_")
+                && import.name() != b"__gmon_start__"
+    };
+    Ok(imports(&program).any(|import| import.starts_with("execv"))
+        && !program.imports()?.iter().any(makes_threads)
+        && arguments.iter().any(|word| find_program(word).is_ok()))
 }
 
 /// Whether the program with these bytes calls functions that only ranks have.

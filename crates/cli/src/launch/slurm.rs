@@ -71,6 +71,16 @@ fn is_typed() -> bool {
     fs::File::open("/dev/tty").is_ok() && !is_step_daemon(std::os::unix::process::parent_id())
 }
 
+/// Whether the task that this process belongs to is a batch script. One that a step has submitted has that step's variables.
+fn is_in_batch_script() -> bool {
+    let daemons_title = || {
+        let status = fs::read_to_string(format!("/proc/{}/stat", env::var("SLURM_TASK_PID").ok()?)).ok()?;
+        let parent = status.rsplit_once(')')?.1.split_whitespace().nth(1)?;
+        fs::read_to_string(format!("/proc/{parent}/cmdline")).ok()
+    };
+    daemons_title().is_some_and(|it| it.starts_with("slurmstepd") && it.contains(".batch"))
+}
+
 /// Whether a batch script's `srun` has started this process. If Slurm will not say, it may have.
 pub fn is_step_of_batch_job() -> bool {
     let (Ok(job), Some(_)) = (env::var("SLURM_JOB_ID"), env::var_os("SLURM_STEP_ID")) else { return false };
@@ -87,7 +97,7 @@ impl Step {
         let step =
             variable("SLURM_STEP_ID")?.parse::<u32>().ok().filter(|&step| step < FIRST_SPECIAL_STEP)?;
         // Under `srun --pty bash`, a command typed at that one shell is not run on the other machines.
-        if variable("SLURM_PTY_PORT").is_some() && is_typed() {
+        if variable("SLURM_PTY_PORT").is_some() && is_typed() || is_in_batch_script() {
             return None;
         }
         Some(Self {

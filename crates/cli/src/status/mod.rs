@@ -10,9 +10,10 @@ use crate::terminal::print;
 use crate::threads;
 use anyhow::bail;
 use picture::{Picture, State};
+use socket::Unsettled;
 use std::collections::BTreeMap;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Once one launcher has answered, how long the others get. They may be stopped.
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(700);
@@ -54,8 +55,22 @@ impl Choice {
         Ok(by_owner.into_values().flatten().collect())
     }
 
-    /// Asks every launcher of the job on this machine, and gives the best-informed one's picture.
+    /// The job's picture, for which it waits a while if the job is [`Unsettled`].
     pub fn picture(&self) -> anyhow::Result<Picture> {
+        const GAP: Duration = Duration::from_millis(50);
+        let start = Instant::now();
+        loop {
+            match self.present_picture() {
+                Err(error) if error.is::<Unsettled>() && start.elapsed() < 2 * socket::PATIENCE => {
+                    std::thread::sleep(GAP)
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Asks every launcher of the job on this machine, and gives the best-informed one's picture.
+    pub fn present_picture(&self) -> anyhow::Result<Picture> {
         let (sender, answers) = mpsc::channel();
         for name in self.sockets()? {
             let sender = sender.clone();
@@ -63,12 +78,16 @@ impl Choice {
         }
         drop(sender);
         let mut jobs = BTreeMap::<_, Vec<Picture>>::new();
-        let mut next = answers.recv_timeout(2 * socket::PATIENCE).ok();
-        while let Some(picture) = next {
-            jobs.entry((picture.name.clone(), picture.job.clone())).or_default().push(picture);
-            next = answers.recv_timeout(STRAGGLER_PATIENCE).ok();
+        let (mut patience, mut is_unsettled) = (2 * socket::PATIENCE, false);
+        while let Ok(answer) = answers.recv_timeout(patience) {
+            is_unsettled |= answer.is_err();
+            if let Ok(picture) = answer {
+                jobs.entry((picture.name.clone(), picture.job.clone())).or_default().push(picture);
+                patience = STRAGGLER_PATIENCE;
+            }
         }
         match (jobs.len(), &self.name) {
+            (0, _) if is_unsettled => bail!(Unsettled),
             (1, _) => Ok(merge(jobs.into_values().flatten().collect())),
             (0, Some(name)) => bail!("no job of yours called {name} is running on this machine"),
             (0, None) => bail!("no job of yours is running on this machine"),

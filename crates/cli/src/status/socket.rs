@@ -164,12 +164,17 @@ fn connect_to(name: &str) -> Option<UnixStream> {
     Some(stream)
 }
 
-/// The picture from one socket, unless its launcher is gone, stopped, still starting, or not its owner's.
-pub fn ask(name: &str) -> Option<Picture> {
+/// A job is there, but has no picture to give.
+#[derive(Debug, thiserror::Error)]
+#[error("the job is running, but cannot say how it stands: it is starting, going back, paused or ending")]
+pub struct Unsettled;
+
+/// The answer from one socket, unless its launcher is gone, or not its owner's.
+pub fn ask(name: &str) -> Option<Result<Picture, Unsettled>> {
     let stream = connect_to(name)?;
     if socket_peercred(&stream).ok()?.uid.as_raw() != owner(name)? {
         return None;
     }
     stream.set_read_timeout(Some(PATIENCE)).ok()?;
-    serde_json::from_str(&io::read_to_string(stream).ok()?).ok()
+    Some(serde_json::from_reader(io::BufReader::new(stream)).map_err(|_| Unsettled))
 }

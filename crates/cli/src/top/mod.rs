@@ -4,6 +4,7 @@ mod interval;
 mod screen;
 
 use crate::status::Choice;
+use crate::status::socket::Unsettled;
 use interval::Interval;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
@@ -39,7 +40,11 @@ fn show(terminal: &mut DefaultTerminal, choice: &Choice, mut interval: Interval)
         terminal.draw(|frame| screen::draw(frame, &interval, &rates))?;
         if !event::poll(due.saturating_duration_since(Instant::now()))? {
             due = Instant::now() + REFRESH;
-            let Ok(picture) = choice.picture() else { return Ok(true) };
+            let picture = match choice.present_picture() {
+                Ok(picture) => picture,
+                Err(error) if error.is::<Unsettled>() => continue,
+                Err(_) => return Ok(true),
+            };
             interval = interval.next(picture);
             rates.truncate(HISTORY);
             rates.insert(0, interval.sections_per_s() as u64);

@@ -68,6 +68,10 @@ impl Membership {
         self.local_member().is_some_and(LocalMember::is_in_touch)
     }
 
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
     /// The voter that last claimed to lead.
     pub fn leader(&self) -> Option<NodeId> {
         self.local_member()?.leader()

@@ -271,6 +271,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
             voters: configuration.voters().to_vec(),
             leased: self.membership.is_leased(self.now),
             is_in_touch: self.membership.is_in_touch(),
+            is_over: self.membership.is_over(),
         }
     }
 

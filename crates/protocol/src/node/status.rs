@@ -28,6 +28,8 @@ pub struct Status {
     pub leased: bool,
     /// Whether a majority of the voters has answered it lately.
     pub is_in_touch: bool,
+    /// Whether it knows that the job has ended.
+    pub is_over: bool,
 }
 
 /// What a node has sent, before sealing and the network's own headers.

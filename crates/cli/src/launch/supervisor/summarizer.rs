@@ -87,6 +87,10 @@ impl<'a> Summarizer<'a> {
             _ => &[],
         }
         .iter();
+        // A launcher may reach a node that the job's own network does not.
+        let answers = known.answered
+            && snapshot.is_some_and(|it| it.status.is_in_touch || own_id.is_none())
+            && own_id == member.map(|member| member.id);
         NodePicture {
             id: member.map(|member| member.id).or(own_id).map_or(slot.0.into(), |id| id.0),
             slot: slot.0,
@@ -95,11 +99,7 @@ impl<'a> Summarizer<'a> {
             address: self.addresses[usize::from(slot.0)].to_string(),
             pid: snapshot.map(|snapshot| snapshot.pid),
             state,
-            // A launcher may reach a node that the job's own network does not.
-            responding: known.answered
-                && snapshot.is_some_and(|it| it.status.is_in_touch || own_id.is_none())
-                && state != State::Down
-                && own_id == member.map(|member| member.id),
+            responding: state != State::Down && (answers || snapshot.is_some_and(|it| it.status.is_over)),
             voter: status.zip(member).is_some_and(|(status, member)| status.voters.contains(&member.id)),
             workers: workers.map(|worker| worker.pid).collect(),
             sections: snapshot.map_or(0, |snapshot| snapshot.figures.sections),

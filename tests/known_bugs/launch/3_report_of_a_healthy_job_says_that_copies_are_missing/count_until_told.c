@@ -1,1 +1,0 @@
-../../../harness/count_until_told.c
