@@ -282,3 +282,14 @@ fn constructors_run_in_the_loaders_order() {
     sandbox.shell(build).finish().success();
     compare_in(&sandbox, "./ordered");
 }
+
+#[test]
+fn asynchronous_reads_and_writes_of_a_file_give_their_native_results() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/background_writes.c", &["-fopenmp"]);
+    let output =
+        |prefix| sandbox.shell(&format!("OMP_NUM_THREADS=3 {prefix} ./background_writes")).finish().success();
+    for job in ["./lockclock run --", "./lockclock run --on-failure restart --"] {
+        assert_eq!(output(job), output(""));
+    }
+}

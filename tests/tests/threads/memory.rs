@@ -261,3 +261,16 @@ fn sections_all_over_a_table_do_not_use_up_the_kernels_mappings() {
     let Program { sandbox, .. } = Program::new("memory/scattered_table.c");
     assert_eq!(sandbox.run("run --nodes 1 --run-ahead -- ./scattered_table").success(), "262144\n");
 }
+
+#[test]
+fn a_frame_that_reaches_beyond_the_whole_stack_is_named_as_an_overflow() {
+    if lockclock_tests::installed(&["gfortran"]) {
+        let flags = ["-Ofast", "-fno-stack-clash-protection", "-fopenmp"];
+        let Program { sandbox, .. } = Program::with_flags("memory/vast_frame.f90", &flags);
+        let run = |size| {
+            sandbox.shell(&format!("ulimit -s unlimited; ./lockclock run -- ./vast_frame {size}")).finish()
+        };
+        assert_eq!(run(12).success(), "RIGHT sum\n");
+        assert!(run(20).failure().contains("stack overflow"));
+    }
+}

@@ -84,17 +84,22 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
                 || locales::build_at(address)
                 || crate::openmp::borrow_leaders(address));
     if !is_served {
-        explain_fault(address);
+        explain_fault(address, context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize);
     }
     is_served
 }
 
 /// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.
-fn explain_fault(address: usize) {
+fn explain_fault(address: usize, stack_pointer: usize) {
     if !in_program() {
         return;
     }
+    let has_overshot = matches!(layout::arena_use(stack_pointer), Some(Arena::Stack))
+        && !arenas::own().stack_area().contains(&stack_pointer);
     match layout::arena_use(address) {
+        Some(_) if has_overshot => stop(format_args!(
+            "had a stack overflow, with a frame larger than its stack; make large arrays allocatable"
+        )),
         Some(Arena::Libc) => stop(format_args!(
             "used something that the C library made for another thread, at {address:#x}. A regex_t, a FILE of \
              wide characters and one of fmemopen or fopencookie work only in the thread that made them"

@@ -1,11 +1,14 @@
-//! A rank's asynchronous I/O between a file and a region.
+//! Asynchronous I/O between a file and shared memory.
 //!
-//! libc's helper thread would hand the region to the kernel, which cannot fault it in. So such a request is carried out as it is
-//! made, with a private copy. A pipe, a socket or a terminal is left to libc, since its transfer may wait for the caller.
+//! libc's helper thread would hand that memory to the kernel, which cannot fault it in, and a threads program can have no such thread. So the
+//! request is carried out as it is made. A pipe, a socket or a terminal is left to libc, since its transfer may wait for the caller.
 
+use crate::base::context::{in_program, is_rank};
 use crate::base::errors::last_error;
+use crate::base::interposers::interposers;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::*;
+use lockclock::interpose::fail;
 use lockclock::{next, runtime};
 use rustix::io::Errno;
 use std::ptr::{null, null_mut};
@@ -19,19 +22,20 @@ const LAST: c_int = 20;
 const MEMORY_DEVICES: c_uint = 1;
 const PROMPT_DEVICES: [c_uint; 5] = [3, 5, 7, 8, 9];
 
-/// Stands in for `aio_read` or `aio_write`, if the request is such a one.
-pub(super) fn submit(request: *mut aiocb, operation: c_int) -> Emulated {
-    // SAFETY: the program owes libc a request.
-    unsafe { is_ours(request).then(|| _ = carry_out(request, operation)).map(|()| Ok(0)) }
+interposers! {
+    fn [aio_read, aio_read64](request: *mut aiocb) -> c_int where is_ours(request) => (carry_out(request, LIO_READ), 0).1;
+    fn [aio_write, aio_write64](request: *mut aiocb) -> c_int where is_ours(request) => (carry_out(request, LIO_WRITE), 0).1;
+    fn [aio_fsync, aio_fsync64](kind: c_int, request: *mut aiocb) -> c_int
+        where in_program() && [O_SYNC, O_DSYNC].contains(&kind) && is_ours(request) => (carry_out(request, kind), 0).1;
+    fn [lio_listio, lio_listio64](mode: c_int, list: *const *mut aiocb, count: c_int, event: *mut sigevent) -> c_int as real
+        => match submit_list(mode, list, count, event) {
+            Some(outcome) => outcome.map_or_else(|error| fail(error.raw_os_error()), |_| 0),
+            None => real(mode, list, count, event),
+        };
 }
 
-/// The same for `lio_listio`. The other requests of the list go to libc, which also tells of the end of all.
-pub(super) fn submit_list(
-    mode: c_int,
-    list: *const *mut aiocb,
-    count: c_int,
-    event: *mut sigevent,
-) -> Emulated {
+/// The other requests of the list go to libc, which also tells of the end of all.
+fn submit_list(mode: c_int, list: *const *mut aiocb, count: c_int, event: *mut sigevent) -> Emulated {
     if ![LIO_WAIT, LIO_NOWAIT].contains(&mode) || count <= 0 {
         return None;
     }
@@ -62,11 +66,11 @@ unsafe fn by_libc(mode: c_int, list: &[*mut aiocb], event: *mut sigevent) -> c_i
     unsafe { real(mode, list.as_ptr(), list.len() as c_int, event) }
 }
 
-unsafe fn is_ours(request: *const aiocb) -> bool {
-    // SAFETY: the caller's promise, and all zeroes is a status.
+fn is_ours(request: *const aiocb) -> bool {
+    // SAFETY: the program owes libc a request, and all zeroes is a status.
     unsafe {
         let (request, mut status) = (&*request, std::mem::zeroed::<stat>());
-        runtime::overlaps_shared(request.aio_buf.addr(), request.aio_nbytes)
+        (in_program() || !is_rank() && runtime::overlaps_shared(request.aio_buf.addr(), request.aio_nbytes))
             && (0..=LAST).contains(&request.aio_reqprio)
             && fstat(request.aio_fildes, &mut status) == 0
             && never_waits(&status)
@@ -85,10 +89,27 @@ unsafe fn carry_out(request: *mut aiocb, operation: c_int) -> bool {
     // SAFETY: the caller's promise covers the request and its buffer.
     unsafe {
         let aiocb { aio_fildes, aio_buf, aio_nbytes, aio_offset, mut aio_sigevent, .. } = *request;
-        await_earlier(aio_fildes);
-        let number = if operation == LIO_READ { SYS_pread64 } else { SYS_pwrite64 };
-        let arguments = [aio_fildes as usize, aio_buf.expose_provenance(), aio_nbytes, aio_offset as usize];
-        let result = SystemCall::new(number, arguments).make_staged();
+        if !in_program() {
+            await_earlier(aio_fildes);
+        }
+        let number = match operation {
+            LIO_READ => SYS_pread64,
+            LIO_WRITE => SYS_pwrite64,
+            _ => SYS_fsync,
+        };
+        let result = if in_program() {
+            // By way of libc, so that it is trapped like any call of the program's.
+            let count = next!(fn syscall(i64, c_int, *mut c_void, usize, off_t) -> isize)(
+                number, aio_fildes, aio_buf, aio_nbytes, aio_offset,
+            );
+            usize::try_from(count).map_err(|_| Errno::from_raw_os_error(last_error()))
+        } else {
+            SystemCall::new(
+                number,
+                [aio_fildes as usize, aio_buf.expose_provenance(), aio_nbytes, aio_offset as usize],
+            )
+            .make_staged()
+        };
         request
             .byte_add(RESULT_OFFSET)
             .cast::<isize>()

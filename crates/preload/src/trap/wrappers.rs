@@ -167,16 +167,6 @@ pub fn all() -> impl Iterator<Item = (&'static CStr, StandIn)> {
             let wait = |call: SystemCall| unsafe { call_libc(real, [call.arguments[1], 0, 0, 0, 0, 0]) };
             make_by(SYS_wait4, &[usize::MAX, frame[0]], wait)
         }),
-        stand_in!(aio_read, |frame| asynchronous::submit(frame[0] as _, LIO_READ)),
-        stand_in!(aio_read64, |frame| asynchronous::submit(frame[0] as _, LIO_READ)),
-        stand_in!(aio_write, |frame| asynchronous::submit(frame[0] as _, LIO_WRITE)),
-        stand_in!(aio_write64, |frame| asynchronous::submit(frame[0] as _, LIO_WRITE)),
-        stand_in!(lio_listio, |&[mode, list, count, event, ..]| asynchronous::submit_list(
-            mode as _, list as _, count as _, event as _
-        )),
-        stand_in!(lio_listio64, |&[mode, list, count, event, ..]| asynchronous::submit_list(
-            mode as _, list as _, count as _, event as _
-        )),
         stand_in!(getrlimit, |frame| make(SYS_prlimit64, &[0, frame[0], 0, frame[1]])),
         stand_in!(getrlimit64, |frame| make(SYS_prlimit64, &[0, frame[0], 0, frame[1]])),
         stand_in!(setrlimit, |frame| make(SYS_prlimit64, &[0, frame[0], frame[1]])),
