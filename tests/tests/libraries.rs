@@ -293,3 +293,34 @@ fn asynchronous_reads_and_writes_of_a_file_give_their_native_results() {
         assert_eq!(output(job), output(""));
     }
 }
+
+#[test]
+fn a_linked_library_may_have_its_own_cpp_runtime() {
+    if installed(&["c++"]) {
+        let sandbox = Sandbox::new();
+        let flags = ["-shared", "-fPIC", "-static-libstdc++"];
+        let library = sandbox.compile("tests/programs/libraries/own_runtime.cpp", &flags);
+        sandbox.compile("tests/programs/libraries/named_shots.c", &["-fopenmp", library.to_str().unwrap()]);
+        compare_in(&sandbox, "./named_shots");
+    }
+}
+
+#[test]
+fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/closing_children.c", &["-fopenmp"]);
+    compare_in(&sandbox, "./closing_children");
+}
+
+#[test]
+fn threads_start_though_the_loaders_cache_has_grown() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/later_threads.c", &["-Wl,--no-as-needed", "-lm", "-lresolv"]);
+    let mount = "cp /etc/ld.so.cache cache && mount --bind cache /etc/ld.so.cache";
+    let job = sandbox.shell(&format!(
+        "exec unshare -cm --keep-caps sh -c '{mount} && exec ./lockclock run -- ./later_threads'"
+    ));
+    lockclock_tests::eventually("the first thread", || sandbox.path("ready.cue").exists().then_some(()));
+    sandbox.shell("head -c 3000000 /dev/zero >> cache; touch go.cue").finish().success();
+    assert_eq!(job.finish().success(), "RIGHT 7 shots\n");
+}

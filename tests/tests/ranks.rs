@@ -174,6 +174,32 @@ fn a_real_fault_still_looks_like_one() {
 }
 
 #[test]
+fn a_rank_that_exits_at_the_barrier_does_not_stand_in_for_a_living_one() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/leavers.c");
+    let job = sandbox
+        .start(&format!("run --name {} --ranks 3 -- ./leavers one_exits_at_the_barrier", sandbox.job_name()));
+    let await_arrival = |rank: u32| {
+        lockclock_tests::eventually("a rank at the barrier", || {
+            assert!(!job.stderr().contains("result"), "{}", job.stderr());
+            let status = sandbox.status()?;
+            let mut workers = status["activity"].as_array()?.iter();
+            workers.find(|it| it["worker"] == rank && it["waits"] == "at a barrier")?["pid"].as_u64()
+        })
+    };
+    lockclock_tests::signal(await_arrival(0) as u32, lockclock_tests::Signal::ALARM);
+    await_arrival(1);
+    std::fs::write(sandbox.path("go"), "").unwrap();
+    assert_eq!(job.finish().success(), "ok\n".repeat(3));
+}
+
+#[test]
+fn a_rank_can_run_more_initialisers_than_sixteen_bits_count() {
+    let options = "--nodes 1 --run-ahead --ranks 1";
+    run("once", "one_word_serves_many_initialisers 65540", options, MECHANISMS[0]).success();
+}
+
+#[test]
 fn a_rank_that_fails_ends_the_job_with_its_status() {
     let finished = run("lives", "one_fails 42", "--ranks 3", MECHANISMS[0]);
     assert_eq!(finished.status.code(), Some(42), "{finished:?}");

@@ -34,6 +34,15 @@ pub const NO_INPUT_VARIABLE: &str = "LOCKCLOCK_NO_INPUT";
 /// sends it to its own thread too, to have that halt.
 pub const JOB_ENDED: c_int = 64;
 
+/// In a worker's `LD_PRELOAD`, only libraries that the program is linked with come after this.
+pub const LINKED_SEPARATOR: &str = " :: ";
+
+/// That list without those.
+pub fn without_linked(preloaded: &[u8]) -> &[u8] {
+    let end = preloaded.windows(LINKED_SEPARATOR.len()).rposition(|it| it == LINKED_SEPARATOR.as_bytes());
+    &preloaded[..end.unwrap_or(preloaded.len())]
+}
+
 const CHILD_STACK_BYTES: usize = 64 << 10;
 
 /// A process to start. It is killed when the thread that started it ends.

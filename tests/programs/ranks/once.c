@@ -123,6 +123,16 @@ static void an_initialiser_meets_another_rank(void) {
     meet();
 }
 
-MAIN(CASE(an_initialiser_meets_another_rank),
+static int tasks_begun;
+
+static void begin_task(void) { tasks_begun++; }
+
+static void one_word_serves_many_initialisers(void) {
+    pthread_once_t *slot = region("slot", sizeof *slot);
+    for (int task = 0; task < size; task++) *slot = PTHREAD_ONCE_INIT, OK(pthread_once(slot, begin_task));
+    EQUAL(tasks_begun, size);
+}
+
+MAIN(CASE(an_initialiser_meets_another_rank), CASE(one_word_serves_many_initialisers),
      CASE(may_be_called_by_many_threads), CASE(two_threads_may_run_initialisers_at_once),
      CASE(a_mutex_passes_on_what_an_initialiser_has_written))

@@ -2,16 +2,15 @@
 
 use crate::launch::preflight;
 use crate::terminal;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use lockclock_marking::class::{Class, classify, is_crates};
 use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};
-use lockclock_node::program::find_program;
+use lockclock_node::program::{Linked, find_program, linked_libraries};
 use lockclock_protocol::job::OnFailure;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 /// Prints that, and gives the exit status. A program that uses `lockclock.h` or the Rust crate is taken for ranks, whatever `sharing` says.
 pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Result<u8> {
@@ -44,18 +43,15 @@ pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Resul
 
 /// The libraries that the loader would give it here. A job finds `liblockclock.so` by itself.
 fn libraries_of(executable: &Path) -> anyhow::Result<Vec<PathBuf>> {
-    let listing =
-        Command::new("ldd").arg(executable).env("LC_ALL", "C").output().context("cannot run ldd")?;
-    ensure!(listing.status.success(), "ldd failed: {}", String::from_utf8_lossy(&listing.stderr).trim());
+    let linked = linked_libraries(executable, std::env::vars_os())
+        .with_context(|| format!("cannot find the libraries of {}", executable.display()))?;
     let mut libraries = Vec::new();
-    for line in String::from_utf8_lossy(&listing.stdout).lines().map(str::trim) {
-        match line.split_once(" => ").unwrap_or((line, line)) {
-            ("liblockclock.so", _) => {}
-            (name, "not found") => bail!("cannot find {name}, which {} needs", executable.display()),
-            (_, place) => {
-                let path = place.rsplit_once(" (0x").map(|(path, _)| path).filter(|path| path.contains('/'));
-                libraries.extend(path.map(PathBuf::from));
-            }
+    for library in linked {
+        match library {
+            Linked::Missing(name) if name == "liblockclock.so" => {}
+            Linked::Missing(name) => bail!("cannot find {name}, which {} needs", executable.display()),
+            Linked::Found(path) if path.ends_with("liblockclock.so") => {}
+            Linked::Found(path) => libraries.push(path),
         }
     }
     Ok(libraries)

@@ -1,8 +1,10 @@
 //! The program that a node's workers run, and the surroundings that they run it in.
 
+mod linked;
 mod pinned;
 mod surroundings;
 
+pub use linked::{Linked, linked_libraries};
 pub use surroundings::{Earlier, Surroundings};
 
 use crate::version::build_of;
@@ -10,7 +12,9 @@ use lockclock_marking::policy::Policy;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
-use lockclock_sys::process::{Attributes, GUARD_VARIABLE, Layout, Process, Recipe, THREADS_VARIABLE};
+use lockclock_sys::process::{
+    Attributes, GUARD_VARIABLE, LINKED_SEPARATOR, Layout, Process, Recipe, THREADS_VARIABLE,
+};
 use pinned::Pinned;
 use rustix::fs::Access;
 use std::collections::BTreeMap;
@@ -51,6 +55,9 @@ pub enum ProgramError {
     /// The loader would pass it over, and run the program as it is.
     #[error("cannot load {0}, which is cut short or cannot be read; install lockclock again")]
     Damaged(PathBuf),
+    /// Its loader has failed.
+    #[error("cannot find the libraries of {0}: {1}")]
+    Unlisted(PathBuf, io::Error),
 }
 
 /// The file that a shell would run for `name`.
@@ -168,8 +175,26 @@ fn preloads(mode: Mode) -> bool {
     mode == Mode::Threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some()
 }
 
+/// Has the program's libraries preloaded, in their usual order. The loader then maps them before its cache, whose length differs between
+/// machines and grows with each package, and would move them.
+fn preload_linked(program: &Path, variables: &mut BTreeMap<OsString, OsString>) -> Result<(), ProgramError> {
+    let libraries = linked_libraries(program, &*variables)
+        .map_err(|error| ProgramError::Unlisted(program.into(), error))?;
+    // The loader must search for one that cannot be named here, and so for all that follow it.
+    let paths = libraries.into_iter().map_while(|library| match library {
+        Linked::Found(path) => {
+            Some(path.into_os_string()).filter(|it| !it.as_bytes().iter().any(|byte| b": $".contains(byte)))
+        }
+        Linked::Missing(_) => None,
+    });
+    let list = variables.entry(PRELOAD_VARIABLE.into()).or_default();
+    list.extend([LINKED_SEPARATOR.into(), Vec::from_iter(paths).join(OsStr::new(":"))]);
+    Ok(())
+}
+
 /// What a worker is given, if its user has these variables.
 fn environment(
+    program: &Path,
     mut variables: BTreeMap<OsString, OsString>,
     mode: Mode,
     policy: &Policy,
@@ -204,6 +229,9 @@ fn environment(
         Err(error) if preloads => return Err(error),
         Err(_) => {}
     }
+    if threads {
+        preload_linked(program, &mut variables)?;
+    }
     if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file()) {
         variables.insert(FORTRAN_STREAMS_VARIABLE.into(), "y".into());
     }
@@ -224,17 +252,17 @@ impl Program {
         let inherit = |(surroundings, workers): &(Surroundings, Vec<WorkerId>)| {
             Ok((
                 workers.clone(),
-                environment(surroundings.variables_here(), mode, policy)?,
+                environment(&path, surroundings.variables_here(), mode, policy)?,
                 surroundings.attributes,
             ))
         };
         Ok(Self {
             executable: threads.then(|| Pinned::open(&path)).flatten(),
             library: find_library().ok().filter(|_| threads).and_then(|it| Pinned::open(&it)),
-            path: c_string(path),
+            path: c_string(&path),
             is_rank: !threads,
             arguments: command.iter().map(c_string).collect(),
-            environment: environment(env::vars_os().collect(), mode, policy)?,
+            environment: environment(&path, env::vars_os().collect(), mode, policy)?,
             inherited: earlier.starts.iter().map(inherit).collect::<Result<_, _>>()?,
             mains_id: earlier.mains_id,
             layout: if preloads(mode) { Layout::Fixed } else { Layout::Random },

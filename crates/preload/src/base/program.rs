@@ -5,7 +5,7 @@ use libc::{c_char, c_int, c_void};
 use lockclock::next;
 use lockclock_marking::policy::Policy;
 use lockclock_sys::channel::LINE_VARIABLE;
-use lockclock_sys::process::{GUARD_VARIABLE, MACHINES_VARIABLE, THREADS_VARIABLE};
+use lockclock_sys::process::{GUARD_VARIABLE, MACHINES_VARIABLE, THREADS_VARIABLE, without_linked};
 use std::env;
 use std::ffi::{CStr, CString};
 use std::os::unix::ffi::OsStrExt;
@@ -114,7 +114,7 @@ pub fn hide_from_children() {
     let remove =
         |name: &str| unsafe { _ = next!(fn unsetenv(*const c_char) -> c_int)(text(name.as_ref()).as_ptr()) };
     let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
-    match preloaded.as_bytes().splitn(2, |&byte| byte == b':').nth(1) {
+    match without_linked(preloaded.as_bytes()).splitn(2, |&byte| byte == b':').nth(1) {
         Some(others) => {
             let (name, others) = (text(PRELOAD_VARIABLE.as_ref()), text(others));
             // SAFETY: the same.

@@ -11,7 +11,7 @@ use crate::base::program::{Strings, environ, program, strings};
 use crate::base::{guards, stop};
 use crate::heap;
 use libc::c_int;
-use lockclock_sys::process::{GUARD_VARIABLE, THREADS_VARIABLE};
+use lockclock_sys::process::{GUARD_VARIABLE, THREADS_VARIABLE, without_linked};
 use lockclock_sys::warden;
 use std::ffi::CStr;
 use std::sync::OnceLock;
@@ -37,7 +37,7 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
     if value(THREADS_VARIABLE).or(value(warden::VARIABLE)).is_none() {
         return;
     }
-    let libraries = shareable(value("LD_PRELOAD").unwrap_or_default());
+    let libraries = shareable(without_linked(value("LD_PRELOAD").unwrap_or_default()));
     if value(THREADS_VARIABLE).is_some() {
         let is_shared = |file: &Object| libraries.iter().any(|it| it.base == file.base);
         heap::wrappers::start(image::objects().iter().skip(1).filter(|file| !is_shared(file)));

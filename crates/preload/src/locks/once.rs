@@ -17,7 +17,7 @@ use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::Consistency;
+use lockclock_protocol::job::{Consistency, Mode};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::arch::naked_asm;
 use std::cell::Cell;
@@ -41,7 +41,7 @@ struct State {
     seen: FxHashMap<usize, u32>,
     /// The words of `pthread_once` whose initialisers are running, innermost last, each after [its thread](this_thread).
     running: Vec<(usize, usize)>,
-    marks: u16,
+    marks: u32,
 }
 
 /// A rank's threads share it.
@@ -96,14 +96,19 @@ fn has_seen(word: usize, mark: u32) -> bool {
 
 /// A number that no finished word has ever held, so that nobody takes a new word for one that it has seen.
 fn new_mark() -> u32 {
-    let own = STATE.with(|state| {
-        state.marks = state.marks.checked_add(1)?;
-        (me().0 < FIRST_COMMON_MARK >> SERIAL_BITS).then(|| me().0 << SERIAL_BITS | u32::from(state.marks))
+    let serial = STATE.with(|state| {
+        state.marks = state.marks.saturating_add(1);
+        state.marks
     });
     let common = |used: &mut u32| FIRST_COMMON_MARK.checked_add(std::mem::replace(used, *used + 1));
-    own.or_else(|| COMMON_MARKS.with(common)).unwrap_or_else(|| {
-        stop(format_args!("ran more initialisations than a job can count, which is {FIRST_COMMON_MARK}"))
-    })
+    let mark = match runtime::welcome().job.mode {
+        Mode::Ranks(count) => serial.checked_mul(count).and_then(|first| first.checked_add(me().0 + 1)),
+        Mode::Threads if serial >> SERIAL_BITS == 0 && me().0 < FIRST_COMMON_MARK >> SERIAL_BITS => {
+            Some(me().0 << SERIAL_BITS | serial)
+        }
+        Mode::Threads => COMMON_MARKS.with(common),
+    };
+    mark.unwrap_or_else(|| stop(format_args!("ran more initialisations than a job can count")))
 }
 
 unsafe fn finish(word: *mut u32) {

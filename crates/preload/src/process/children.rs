@@ -16,7 +16,7 @@ use crate::remote::handover::lift;
 use crate::remote::mapped;
 use crate::restart::files;
 use crate::services::{mappings, output, random, settings};
-use crate::stdlib::spawn_texts::{PrivateActions, PrivateTexts, Texts, running_shell};
+use crate::stdlib::spawn_texts::{self, PrivateActions, PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
 use crate::trap::{confinement, delivery, forward, strays};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
@@ -164,28 +164,17 @@ interposers! {
         let run = move || real(command);
         unlisted_children::counting(|| delivery::ignoring_interrupts(|| running_shell(command, run)))
     };
-    fn [posix_spawn, posix_spawnp](
+    fn [posix_spawn](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
-    ) -> c_int as real => starting(|| {
-        if in_program() {
-            mappings::transfers::before_spawn();
-        }
-        let (path, actions, attributes) = (CStr::from_ptr(path).to_owned(), actions.as_ref().map(|it| PrivateActions::of(it)), attributes.as_ref().copied());
-        let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
-        let (status, started) = runtime::on_private_stack(move || {
-            let mut started = 0;
-            let actions = actions.as_ref().map_or(null(), |it| from_ref(&it.head));
-            let attributes = attributes.as_ref().map_or(null(), from_ref);
-            let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
-            let start = || real(&mut started, path.as_ptr(), actions, attributes, arguments, environment);
-            (files::with_command(arguments, start), started)
-        });
-        if status == 0 {
-            child.as_mut().into_iter().for_each(|child| *child = started);
-            list(started);
-        }
-        status
-    });
+    ) -> c_int as real => {
+        spawn(real, child, CStr::from_ptr(path).to_owned(), actions, attributes, arguments, environment)
+    };
+    fn [posix_spawnp](
+        child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
+    ) -> c_int as real => {
+        let path = spawn_texts::on_path(CStr::from_ptr(path), actions.as_ref());
+        spawn(real, child, path, actions, attributes, arguments, environment)
+    };
     /// The trap does not see the child that will use the descriptor. The child's standard streams are this thread's own.
     fn [posix_spawn_file_actions_adddup2](actions: Actions, from: c_int, to: c_int) -> c_int as real
         where in_program() => {
@@ -314,4 +303,39 @@ fn list(child: pid_t) {
         strays::expect(libc::SIGCHLD);
         PARENTS.announce(|parents| _ = parents.try_push((child, me())));
     }
+}
+
+/// # Safety
+/// As for `posix_spawn`, which `real` is, or `posix_spawnp`.
+unsafe fn spawn(
+    real: unsafe extern "C" fn(*mut pid_t, *const c_char, Actions, Attributes, Texts, Texts) -> c_int,
+    child: *mut pid_t,
+    path: std::ffi::CString,
+    actions: Actions,
+    attributes: Attributes,
+    arguments: Texts,
+    environment: Texts,
+) -> c_int {
+    // SAFETY: the caller's promise.
+    starting(|| unsafe {
+        if in_program() {
+            mappings::transfers::before_spawn();
+        }
+        let (actions, attributes) =
+            (actions.as_ref().map(|it| PrivateActions::of(it)), attributes.as_ref().copied());
+        let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
+        let (status, started) = runtime::on_private_stack(move || {
+            let mut started = 0;
+            let actions = actions.as_ref().map_or(null(), |it| from_ref(&it.head));
+            let attributes = attributes.as_ref().map_or(null(), from_ref);
+            let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
+            let start = || real(&mut started, path.as_ptr(), actions, attributes, arguments, environment);
+            (files::with_command(arguments, start), started)
+        });
+        if status == 0 {
+            child.as_mut().into_iter().for_each(|child| *child = started);
+            list(started);
+        }
+        status
+    })
 }

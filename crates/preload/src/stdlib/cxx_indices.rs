@@ -81,9 +81,11 @@ interposers! {
     /// A `locale::id` is one more than its index, or 0 until it has one.
     fn [_ZNKSt6locale2id5_M_idEv](id: *mut usize) -> usize => {
         static REAL: Next = Next::new("_ZNKSt6locale2id5_M_idEv\0");
-        if id.read_volatile() == 0 && in_program() && runtime::is_shared(id.addr()) {
+        let real = library_function(&REAL);
+        // A copy of the library within one of the program's has a shared counter.
+        if id.read_volatile() == 0 && in_program() && runtime::is_shared(id.addr()) && !crate::libraries::is_programs(real) {
             DEALT.with(|dealt| if id.read_volatile() == 0 { id.write_volatile(deal(&mut dealt.facets)) });
         }
-        transmute::<usize, unsafe extern "C" fn(*mut usize) -> usize>(library_function(&REAL))(id)
+        transmute::<usize, unsafe extern "C" fn(*mut usize) -> usize>(real)(id)
     };
 }

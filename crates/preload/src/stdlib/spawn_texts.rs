@@ -7,7 +7,9 @@ use crate::restart::files;
 use crate::services::{mappings, settings};
 use libc::{c_char, c_int, posix_spawn_file_actions_t};
 use lockclock::runtime;
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::ptr::null;
 
 /// Runs a function of libc's that spawns a shell, with nothing for that child to read in shared memory.
@@ -38,6 +40,33 @@ fn with_private_variables<R>(run: impl FnOnce() -> R) -> R {
     })
 }
 
+/// What `posix_spawnp` would run for `name`. Its child could not read `PATH`, since even the variable `environ` may be shared.
+///
+/// # Safety
+/// libc must have filled the actions.
+pub unsafe fn on_path(name: &CStr, actions: Option<&posix_spawn_file_actions_t>) -> CString {
+    if !in_program() || name.is_empty() || name.to_bytes().contains(&b'/') {
+        return name.to_owned();
+    }
+    // SAFETY: the caller's promise.
+    let moves = actions.is_some_and(|it| unsafe { PrivateActions::of(it) }.changes_directory());
+    let search = std::env::var_os("PATH").unwrap_or("/bin:/usr/bin".into());
+    let mut refused = None;
+    for folder in std::env::split_paths(&search) {
+        if moves && folder.is_relative() {
+            return name.to_owned();
+        }
+        let file = Path::new(".").join(folder).join(OsStr::from_bytes(name.to_bytes()));
+        let text = CString::new(file.as_os_str().as_bytes()).expect("a variable has no zero byte");
+        if file.is_file() && rustix::fs::access(&file, rustix::fs::Access::EXEC_OK).is_ok() {
+            return text;
+        } else if refused.is_none() || file.exists() {
+            refused = Some(text);
+        }
+    }
+    refused.expect("even an empty PATH has one folder")
+}
+
 pub type Texts = *const *const c_char;
 
 /// A private copy of a list of strings.
@@ -59,19 +88,24 @@ impl PrivateTexts {
 /// A private copy of what a child is to do with its files.
 pub struct PrivateActions {
     pub head: posix_spawn_file_actions_t,
-    _list: Vec<Action>,
+    list: Vec<Action>,
     _paths: Vec<CString>,
 }
 
 /// As glibc keeps one: its kind, and then its arguments.
 type Action = [usize; 4];
+const OPEN: c_int = 2;
+const CHDIR: c_int = 3;
+const FCHDIR: c_int = 4;
 
 impl PrivateActions {
+    fn changes_directory(&self) -> bool {
+        self.list.iter().any(|action| [CHDIR, FCHDIR].contains(&(action[0] as c_int)))
+    }
+
     /// # Safety
     /// libc must have filled them.
     pub unsafe fn of(&(mut head): &posix_spawn_file_actions_t) -> Self {
-        const OPEN: c_int = 2;
-        const CHDIR: c_int = 3;
         #[repr(C)]
         struct Head {
             room: c_int,
@@ -94,7 +128,7 @@ impl PrivateActions {
                 paths.push(copy);
             }
             fields.list = list.as_ptr();
-            Self { head, _list: list, _paths: paths }
+            Self { head, list, _paths: paths }
         }
     }
 }

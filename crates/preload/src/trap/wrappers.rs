@@ -4,7 +4,7 @@
 //! Why it is safe. Unless the kernel would be given shared memory, or the call is on one of its locks, a stand-in jumps to libc's function and leaves no frame.
 
 use super::pointers::may_be_shared;
-use super::{asynchronous, shelter};
+use super::shelter;
 use crate::base::context::is_rank;
 use crate::base::patience::deadline;
 use crate::base::stop;

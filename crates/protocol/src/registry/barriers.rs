@@ -8,7 +8,7 @@
 //! A worker that dies before its first arrival is missed only when too few are left, or when all are blocked. A member that
 //! was blocked elsewhere may come after that. So that barrier fails in every later phase too, and none slips.
 
-use super::Registry;
+use super::{Life, Registry};
 use crate::WorkerId;
 use crate::types::call::{Answer, Barrier, Refusal};
 use crate::types::job::{Job, Mode};
@@ -58,8 +58,9 @@ impl Barriers {
         }
     }
 
-    /// Another may take the place of a worker that has finished.
+    /// Another may take the place of a worker that has finished. If it has ended at a barrier of some, its arrival still counts.
     pub fn forget(&mut self, worker: WorkerId) {
+        self.all.waiting.retain(|&waiter| waiter != worker);
         for Gathering { users, .. } in self.some.values_mut() {
             if users.remove(&worker) {
                 users.insert(VACANCY);
@@ -90,7 +91,7 @@ impl Barriers {
             if !waiting.is_empty() {
                 assert!(self.busy.contains(&barrier), "a barrier with waiters is listed as busy");
                 assert!(
-                    waiting.iter().all(|waiter| users.contains(waiter)),
+                    users.contains(&VACANCY) || waiting.iter().all(|waiter| users.contains(waiter)),
                     "a waiter's death would be noticed"
                 );
                 assert!(
@@ -179,9 +180,14 @@ impl Registry {
         broken.into_iter().for_each(|barrier| self.complete(barrier, true));
     }
 
+    fn is_living(&self, worker: WorkerId) -> bool {
+        self.find(worker).is_ok_and(|it| it.life == Life::Living)
+    }
+
     /// How many workers wait at barriers or in joins.
     fn blocked(&self) -> usize {
-        let gathered: usize = self.barriers.busy.iter().map(|it| self.barriers.some[it].waiting.len()).sum();
+        let waiters = self.barriers.busy.iter().flat_map(|it| &self.barriers.some[it].waiting);
+        let gathered = waiters.filter(|&&waiter| self.is_living(waiter)).count();
         gathered + self.barriers.all.waiting.len() + self.joining.len()
     }
 
@@ -249,7 +255,8 @@ impl Registry {
         self.pass(waiting, broken);
     }
 
-    fn pass(&mut self, waiting: Vec<WorkerId>, broken: bool) {
+    fn pass(&mut self, mut waiting: Vec<WorkerId>, broken: bool) {
+        waiting.retain(|&waiter| self.is_living(waiter));
         for (place, worker) in waiting.into_iter().enumerate() {
             let outcome =
                 if broken { Err(Refusal::OwnerDead) } else { Ok(Answer::Passed { serial: place == 0 }) };

@@ -6,12 +6,12 @@
 
 static int done;
 
-int main(int count, char **arguments) {
+int main(void) {
 #pragma omp parallel for schedule(static, 1)
     for (int shot = 0; shot < 60; shot++) {
         posix_spawn_file_actions_t actions;
         posix_spawn_file_actions_init(&actions);
-        if (arguments[1][0] == 't') posix_spawn_file_actions_addclosefrom_np(&actions, 3);
+        posix_spawn_file_actions_addclosefrom_np(&actions, 3);
         int child, status = -1;
         if (!posix_spawnp(&child, "true", &actions, 0, (char *[]){"true", 0}, environ)) waitpid(child, &status, 0);
         posix_spawn_file_actions_destroy(&actions);
