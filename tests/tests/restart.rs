@@ -80,6 +80,30 @@ fn status_does_not_deny_a_job_that_goes_back() {
 }
 
 #[test]
+fn a_job_leaves_the_descriptors_that_only_its_script_uses_alone() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/harness/count_until_told.c", &[]);
+    let run = format!("./lockclock run --nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let script = sandbox.shell(&format!(
+        "seq 9 > shots; exec < shots 3< shots 4> log
+        step() {{ read first; read second <&3; echo $first $second >&4; }}
+        step; {run} -- ./count_until_told <&0 &
+        until [ -e go ]; do sleep 0.01; done
+        step; touch gone; wait $!; step"
+    ));
+    let status = await_status(&sandbox, "a checkpoint", |it| it["checkpoints"].as_u64() >= Some(1));
+    // No further one can be taken.
+    signal(status["nodes"][0]["workers"][0].as_u64().unwrap() as u32, Signal::STOP);
+    fs::write(sandbox.path("go"), "").unwrap();
+    eventually("the script to go on", || sandbox.path("gone").exists().then_some(()));
+    kill_mains_machine(&status);
+    let finished = script.finish();
+    assert!(finished.stderr.contains("going back to checkpoint"), "{finished:?}");
+    assert_eq!(finished.success(), "sum is right\n");
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "1 1\n2 2\n3 3\n");
+}
+
+#[test]
 fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     let sandbox = Sandbox::new();
     let job = start_unwary(&sandbox, CHECKPOINTS, "150");

@@ -120,6 +120,8 @@ pub fn note_used(bytes: u64) {
 pub fn leave_rest() -> io::Result<()> {
     let progress = progress();
     let outcome = match progress.place {
+        // A script that runs the job in the background may have read on meanwhile.
+        Place::File { start, .. } if progress.used == 0 || tell(io::stdin()) != Ok(start) => Ok(()),
         Place::File { start, .. } => seek(io::stdin(), SeekFrom::Start(start + progress.used)).map(drop),
         Place::Peeked(given) => discard(given.min(progress.used)),
         Place::Untouched | Place::Taken => Ok(()),

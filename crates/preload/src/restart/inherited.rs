@@ -2,11 +2,12 @@
 
 use crate::base::context::Flag;
 use crate::base::stop;
-use crate::base::system_call::borrow;
+use crate::base::system_call::{SystemCall, borrow};
 use lockclock_sys::warden::NODES_FILES;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread, retry_on_intr};
+use rustix::process::{Pid, getpid};
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
@@ -36,7 +37,7 @@ struct Progress {
     is_replaced: bool,
 }
 
-type Identity = (u64, u64);
+pub type Identity = (u64, u64);
 
 /// All that the process has open now.
 pub fn open_files() -> Vec<(RawFd, Stat)> {
@@ -46,6 +47,14 @@ pub fn open_files() -> Vec<(RawFd, Stat)> {
 
 pub fn identity(status: &Stat) -> Identity {
     (status.st_dev, status.st_ino)
+}
+
+/// Whether a descriptor has one offset with one of this or another process, if the kernel will say.
+pub fn compare(own: RawFd, process: Pid, its: RawFd) -> Option<bool> {
+    const KCMP_FILE: i32 = 0;
+    let arguments = [getpid().as_raw_pid(), process.as_raw_pid(), KCMP_FILE, own, its].map(|it| it as usize);
+    // SAFETY: it takes no pointer.
+    unsafe { SystemCall::new(libc::SYS_kcmp, arguments) }.make_raw().ok().map(|order| order == 0)
 }
 
 /// To be called when the process begins, and when it has become a copy.

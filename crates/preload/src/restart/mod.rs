@@ -15,6 +15,7 @@ mod producers;
 mod reaping;
 mod senders;
 pub mod termination;
+pub mod untouched;
 
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;

@@ -39,6 +39,7 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
         if is_last {
+            lockclock::runtime::privately(super::untouched::take_back);
             tell(&FromWorker::Change(Change::Reaped));
         }
     }

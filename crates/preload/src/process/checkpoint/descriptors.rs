@@ -7,17 +7,17 @@ use super::removed::Removed;
 use super::spooled::Spooled;
 use crate::base::context::{MAIN, is_rank};
 use crate::base::signals;
-use crate::base::system_call::{SystemCall, borrow};
+use crate::base::system_call::borrow;
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
 use crate::restart::aliases::{self, Numbers};
-use crate::restart::inherited::{self, identity, open_files};
-use crate::restart::inodes;
+use crate::restart::inherited::{self, compare, identity, open_files};
+use crate::restart::{inodes, untouched};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::warden::NODES_FILES;
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
-use rustix::process::{Pid, getpid, getppid};
+use rustix::process::{getpid, getppid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsStr, OsString};
 use std::io;
@@ -44,6 +44,8 @@ enum Source {
         numbers: Option<Numbers>,
         /// The number under which the job's command was given it. Then it has one offset with the shell and other ranks.
         given: Option<RawFd>,
+        /// Whether it is among the [`untouched`].
+        is_untouched: bool,
         /// Another descriptor of the same open file, if this one is a mapping's. They have one `flock`.
         twin: Option<RawFd>,
     },
@@ -56,14 +58,6 @@ enum Source {
 }
 
 pub struct Descriptors(Vec<(RawFd, FdFlags, Source, Locks)>);
-
-/// Whether a descriptor has one offset with one of this or another process, if the kernel will say.
-fn compare(own: RawFd, process: Pid, its: RawFd) -> Option<bool> {
-    const KCMP_FILE: i32 = 0;
-    let arguments = [getpid().as_raw_pid(), process.as_raw_pid(), KCMP_FILE, own, its].map(|it| it as usize);
-    // SAFETY: it takes no pointer.
-    unsafe { SystemCall::new(libc::SYS_kcmp, arguments) }.make_raw().ok().map(|order| order == 0)
-}
 
 /// The number under which the job's command, and so this worker's node, has what is open as `number`.
 fn given_as(number: RawFd, status: &Stat) -> Option<RawFd> {
@@ -105,6 +99,7 @@ fn of_event_loop(number: RawFd, name: &str, status: &Stat, files: &[(RawFd, Stat
 impl Descriptors {
     /// All but the runtime's `own`. An error says what the worker has that cannot be opened again.
     pub fn capture(own: &[RawFd]) -> Result<Self, String> {
+        untouched::take_back();
         let (files, inherited, mut kept) = (open_files(), inherited::streams(), Vec::new());
         for (index, &(number, status)) in files.iter().enumerate().filter(|(_, file)| !own.contains(&file.0))
         {
@@ -164,9 +159,11 @@ impl Descriptors {
                 _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
                     proof: match kind.is_file() && is_mappings(number) {
                         true => Proof::of_mapped(borrow(number), &status),
+                        false if untouched::has(number) => Proof::Nothing,
                         false => Proof::of(number, &status, &path, &locks),
                     },
                     twin: any_twin,
+                    is_untouched: untouched::has(number),
                     numbers: kind
                         .is_file()
                         .then(|| aliases::shown(inodes::shown((status.st_dev, status.st_ino)))),
@@ -238,13 +235,20 @@ impl Descriptors {
                     aside(streams[1].as_fd())?
                 }
                 Source::SameAs(other) => aside(borrow(*other))?,
-                Source::Path { path, flags, offset, proof, numbers, given, twin } => {
+                Source::Path { path, flags, offset, proof, numbers, given, is_untouched, twin } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
                     let is_shared = is_rank() && !flags.contains(OFlags::APPEND);
                     let parted = other_command.zip(*given).filter(|_| is_shared);
                     let given =
                         twin.map(borrow).or(given.and_then(|number| extras.get(&number)).map(AsFd::as_fd));
-                    let file = reopen(path, *flags, *offset, given).map_err(explain)?;
+                    // A rank that has ended may have used it, and a new command's offset knows nothing of that.
+                    let may_be_anothers =
+                        known.is_resumed && has_other_ranks() && given.map(tell) == Some(Ok(0));
+                    let is_jobs = !is_mappings(*number) && (!is_untouched || may_be_anothers);
+                    let file = match (reopen(path, *flags, *offset, given, is_jobs), given) {
+                        (Err(_), Some(given)) if *is_untouched => aside(given)?,
+                        (outcome, _) => outcome.map_err(explain)?,
+                    };
                     let now = fstat(&file)?;
                     if let Some((command, number)) = parted {
                         inherited::note_parted(now.st_ino, command, number);
@@ -275,6 +279,9 @@ impl Descriptors {
             let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };
             // SAFETY: the number is the program's, and it is not closed here.
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
+            if let Source::Path { is_untouched: true, .. } = source {
+                untouched::note(*number);
+            }
         }
         aliases::replace(&renumbered);
         drop(extras);
@@ -328,6 +335,10 @@ fn is_mappings(number: RawFd) -> bool {
     !is_rank() && number >= FIRST_PRIVATE && !descriptors::is_own(number)
 }
 
+fn has_other_ranks() -> bool {
+    matches!(lockclock::runtime::welcome().job.mode, lockclock_protocol::job::Mode::Ranks(2..))
+}
+
 /// Opens a file that the program had open, though its mode may forbid that by now, as for a copy that `cp` is making.
 fn open_despite_mode(path: &CStr, flags: OFlags) -> Result<OwnedFd, Errno> {
     /// Other workers may be lending themselves the same rights, and taking them back.
@@ -348,8 +359,14 @@ fn open_despite_mode(path: &CStr, flags: OFlags) -> Result<OwnedFd, Errno> {
     outcome
 }
 
-/// If the same file has been `given` to this process in the same way, that descriptor is taken.
-fn reopen(path: &CStr, flags: OFlags, offset: u64, given: Option<BorrowedFd>) -> io::Result<OwnedFd> {
+/// If the same file has been `given` to this process in the same way, that descriptor is taken. It is moved only if its offset `is_jobs`.
+fn reopen(
+    path: &CStr,
+    flags: OFlags,
+    offset: u64,
+    given: Option<BorrowedFd>,
+    is_jobs: bool,
+) -> io::Result<OwnedFd> {
     let is_same = |given: &BorrowedFd| {
         let [its, wanted] = [fstat(given), rustix::fs::stat(path)].map(|it| it.map(|it| identity(&it)));
         let manner = OFlags::ACCMODE | OFlags::APPEND;
@@ -360,7 +377,7 @@ fn reopen(path: &CStr, flags: OFlags, offset: u64, given: Option<BorrowedFd>) ->
         || Ok(open_despite_mode(path, flags)?),
         |it| Ok::<_, io::Error>(fcntl_dupfd_cloexec(it, 0)?),
     )?;
-    if offset > 0 || given.is_some() {
+    if given.map_or(offset > 0, |_| is_jobs) {
         seek(&file, SeekFrom::Start(offset))?;
     }
     Ok(file)

@@ -50,6 +50,7 @@ pub fn greet() {
     }
     inodes::learn(CONTROL.load(Relaxed));
     inherited::note();
+    crate::restart::untouched::start();
     inherited::note_command(command);
     crate::restart::effects::HIDES.set(hides);
     threads::find_id_word();

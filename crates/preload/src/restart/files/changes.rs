@@ -4,7 +4,7 @@ use crate::base::context::is_deputy;
 use crate::base::spans::{Span, TO_END};
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::system_calls::Deed;
-use crate::restart::{effects, inherited};
+use crate::restart::{effects, inherited, untouched};
 use libc::*;
 use lockclock_sys::warden::{self, Change, Name};
 use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
@@ -24,6 +24,7 @@ pub(super) fn moved_by(call: SystemCall) -> impl Iterator<Item = RawFd> {
 pub(super) fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
     moved_by(call).filter_map(|file| {
         Some(match inherited::kind_of_extra(file)? {
+            FileType::RegularFile if untouched::has_all_of(file) => return None,
             FileType::RegularFile => Change::InheritedOffset(file),
             _ => Change::Irreversible("used a pipe or socket that it inherited".into()),
         })

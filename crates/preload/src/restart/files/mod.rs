@@ -278,6 +278,7 @@ pub fn before(change: Change) {
                 before_command(b".", arguments.map(std::ffi::CStr::to_bytes));
             }
             effects::note_spawning();
+            runtime::privately(super::untouched::lend);
             if termination::adjourns() {
                 tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
             }
