@@ -923,6 +923,47 @@ fn nor_into_one_that_takes_the_output_of_srun() {
     job.assert_resumes("");
 }
 
+/// Stops a job whose output goes `through` other programs to its file, and resumes it so. Then it resumes it `rightly`.
+fn is_not_resumed_behind(through: &str, rightly: &str) -> Stoppable {
+    let job = Stoppable::new("20");
+    let start = |options: &str, way: &str| {
+        let command = format!("(echo $BASHPID > ../pid; exec {})", job.command(options));
+        job.sandbox.shell(&format!("set -o pipefail; cd cluster; {command} {way}"))
+    };
+    let running = start(CHECKPOINTS, through);
+    job.await_rest(&running);
+    job.await_checkpoint();
+    job.shell("kill $(cat pid)");
+    assert_eq!(running.finish().status.code(), Some(143));
+    job.shell("cp cluster/output kept; touch go");
+    assert!(start("--resume", through).finish().failure().contains("output had the job's output"));
+    job.shell("cp kept cluster/output");
+    start("--resume", rightly).finish().success();
+    job
+}
+
+#[test]
+fn nor_into_one_that_tee_has_emptied() {
+    is_not_resumed_behind("| tee output > ../screen", "| tee -a output > ../screen")
+        .shell("diff -r native cluster");
+}
+
+#[test]
+fn nor_into_one_that_a_filter_fills() {
+    is_not_resumed_behind("| cat | gzip > output", "| cat | gzip >> output")
+        .shell("zcat < cluster/output | cmp native/output");
+}
+
+/// Nothing shows that this reader belongs to the pipeline, as nothing does of another machine's `srun` or `ssh`.
+#[test]
+fn nor_into_one_whose_writer_cannot_be_seen() {
+    is_not_resumed_behind(
+        "| cat /dev/fd/3 3<&0 < /dev/null > output",
+        "| cat /dev/fd/3 3<&0 < /dev/null >> output",
+    )
+    .shell("diff -r native cluster");
+}
+
 #[test]
 fn a_program_whose_name_is_not_utf_8_is_saved_and_resumed() {
     let job = Stoppable::new("20");

@@ -1,5 +1,6 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
+use super::pipeline::{PipedFile, written_file};
 use super::shape::{Shape, is_one_place};
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,10 @@ pub struct Ends {
     /// The name of the file that takes its output, if it is one, and its length at the command's start. That may be by way of
     /// an `srun` on its machine.
     pub output_file: Option<(OsString, u64)>,
+    /// Or else its output goes to another program, which may put it in a file.
+    pub is_indirect: bool,
+    /// With `--data`: that file, if a pipeline on this machine leads to it.
+    pub piped_file: Option<PipedFile>,
     /// How its own output is, if that is a file. One that takes errors too is a log, since those wait for no checkpoint.
     pub output_shape: Option<Shape>,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
@@ -54,11 +59,15 @@ impl Ends {
         let step = step.filter(|it| it.machine == 0 && is_piped);
         let printer = step.and_then(|it| it.local_printer());
         let (output_file, appends) =
-            output_file_of(&printer.map_or("self".into(), |pid| pid.to_string())).unzip();
+            written_file(printer.map_or("self".into(), |pid| pid.to_string()), 1).unzip();
+        let is_indirect = is_piped && output_file.is_none();
+        let sources = [std::process::id()].into_iter().chain(printer);
         let mut output_shape = Shape::own();
         output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
         Self {
             output_file,
+            is_indirect,
+            piped_file: sources.filter(|_| is_indirect && adjourns).find_map(PipedFile::after),
             output_shape,
             is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),
@@ -74,17 +83,6 @@ impl Ends {
     pub fn outputs(&self) -> Vec<PathBuf> {
         self.outputs.iter().map(PathBuf::from).collect()
     }
-}
-
-/// The name and length of the file that takes the output of a process in /proc, and whether it is open for appending.
-fn output_file_of(process: &str) -> Option<((OsString, u64), bool)> {
-    let link = format!("/proc/{process}/fd/1");
-    let file = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
-    let details = fs::read_to_string(format!("/proc/{process}/fdinfo/1")).ok()?;
-    let flags =
-        details.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())?;
-    let appends = flags & rustix::fs::OFlags::APPEND.bits() != 0;
-    Some(((fs::read_link(link).ok()?.into(), file.len()), appends))
 }
 
 /// The file from which a command's standard input is redirected.

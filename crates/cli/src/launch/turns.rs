@@ -113,7 +113,7 @@ fn outer_user() -> Option<u32> {
 }
 
 /// What tells a process from earlier ones with its id. It is out of sight in a container.
-fn start_of(process: u32) -> Option<String> {
+pub fn start_of(process: u32) -> Option<String> {
     const FIELD_AFTER_NAME: usize = 19;
     let status = fs::read(format!("/proc/{process}/stat")).ok()?;
     let status = String::from_utf8_lossy(&status);

@@ -5,6 +5,7 @@
 //! missing, so that another machine's copy is used. Only the log's last entry may be cut short, or end in zeroes: its change was never made.
 //! Each file begins with its job's [`Label`] and origin, so no job goes on from another's, or overwrites it.
 
+use super::keepers::{Keepers, Search};
 use super::label::Label;
 use super::writes::{Paced, Writes};
 use crate::terminal::say;
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 
 /// The heritage, and after it each later part of the undo log.
 const HERITAGE: &str = "heritage";
@@ -38,6 +39,7 @@ pub struct Folder {
     adopted: Mutex<Vec<Claim>>,
     pub writes: Writes,
     pub label: Label,
+    search: Mutex<Search>,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
 }
@@ -76,7 +78,11 @@ impl Folder {
     pub fn open(data: &Path, machine: u16, label: Label) -> Result<Self, FolderError> {
         let (claim, (adopted, writes, origin)) =
             (Claim::take(data.join(format!("{MACHINE}{machine}")))?, Default::default());
-        Ok(Self { claim, machine, adopted, writes, label, origin })
+        Ok(Self { claim, machine, adopted, writes, label, search: Mutex::new(Search::new()), origin })
+    }
+
+    pub fn search(&self) -> MutexGuard<'_, Search> {
+        self.search.lock().expect("a panic aborts")
     }
 
     /// Makes a file whole or not at all.
@@ -161,8 +167,8 @@ impl Folder {
         append(file, &(interval, records)).and_then(|()| file.flush())
     }
 
-    pub fn keep_shown(&self, incarnation: &Incarnation, bytes: u64) -> io::Result<()> {
-        self.write(SHOWN, incarnation.origin, |file| append(file, &bytes))
+    pub fn keep_shown(&self, incarnation: &Incarnation, bytes: u64, keepers: &Keepers) -> io::Result<()> {
+        self.write(SHOWN, incarnation.origin, |file| append(file, &(bytes, keepers)))
     }
 
     /// All that an earlier job has left for this machine, which is one of so many.
@@ -184,8 +190,10 @@ impl Folder {
         // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
         let end =
             heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
-        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next));
-        let shown = counts.filter(|&shown| end.is_none_or(|end| shown <= end)).max().unwrap_or(0);
+        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next::<(u64, Keepers)>));
+        let (shown, keepers) =
+            counts.filter(|it| end.is_none_or(|end| it.0 <= end)).max_by_key(|it| it.0).unwrap_or_default();
+        self.search().earlier = keepers;
         Saved { heritage, origin: self.origin.get().cloned(), shares, shown, is_adopted: !adopted.is_empty() }
     }
 

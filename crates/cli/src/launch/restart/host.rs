@@ -385,7 +385,7 @@ impl Host for Machine {
                 files::check_workplaces(&heritage.undo, self.term.me(), incarnation.founder)?;
             }
             if is_resumed && !is_trusted {
-                super::output::check_file(&self.term, &heritage.manifest)?;
+                super::output::check_file(&self.term, heritage)?;
                 files::premises::check(&self.term, &self.term.warden.setting, heritage)?;
                 files::written::check_versions(&duty)?;
             }

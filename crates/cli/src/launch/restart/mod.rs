@@ -13,8 +13,8 @@
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
-//! | `output` | the output's file, for a program that looks at it and a job that resumes |
-//! | `relay`, `pipeline`, `connections` | whether Slurm has passed the output on |
+//! | `output`, `keepers` | the output's file, for a program that looks at it and a job that resumes |
+//! | `relay`, `connections` | whether Slurm has passed the output on |
 //! | `vdso` | the bringing back of a worker under another kernel |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
@@ -29,6 +29,7 @@ pub mod head;
 mod host;
 mod input;
 mod inquiries;
+mod keepers;
 mod label;
 mod lineage;
 mod logging;
@@ -36,7 +37,6 @@ mod network;
 mod nodes;
 mod outage;
 mod output;
-mod pipeline;
 mod process;
 mod relay;
 mod run;

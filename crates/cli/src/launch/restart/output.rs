@@ -1,18 +1,14 @@
 //! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
 
+use super::keepers::lacks;
 use super::run::Phase;
 use super::state::Term;
 use crate::terminal::say;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Destination, Driver, Gathering, Manifest, Over};
+use lockclock_protocol::restart::{Driver, Gathering, Heritage, Manifest, Over};
 use lockclock_sys::warden::Occasion;
 use std::ffi::OsString;
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
-
-/// How much of a file is searched at once.
-const SEARCH_BYTES: u64 = 1 << 20;
 
 /// The name of the file that takes the job's output, and its device and inode, if this machine has one of that name.
 pub fn identity(term: &Term) -> Result<Option<(OsString, [u64; 2])>, Over> {
@@ -47,44 +43,38 @@ pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<Optio
 }
 
 /// For a job that resumes: fails if its output would go on in a file that has lost what came before.
-pub fn check_file(term: &Term, manifest: &Manifest) -> Result<(), String> {
-    let shown = term.warden.with(|it| it.logic.agreement.shown()).max(manifest.output_offset);
-    // The machine that sees the file of `srun` need not be the one that conducts.
-    let own = term.rules().output_file.filter(|it| it.disks.is_none() || term.place() == 0);
-    if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {
-        say(format_args!(
-            "the output goes on after its first {shown} bytes; the file of srun cannot be seen from here, and has lost \
-             those unless it was opened with >> or --open-mode=append"
-        ));
-    }
-    let Some((own, file)) = own.zip(manifest.output_file.as_ref()) else { return Ok(()) };
-    let sample = file.sample(shown).filter(|_| file.is(own));
-    // A file that cannot be read here is judged by its length alone.
-    if file.is_cut(own, shown) || sample.is_some_and(|(line, start)| lacks(own, line, start).unwrap_or(false))
-    {
+pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
+    let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
         return Err(format!(
             "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
-             To keep it, give >> in place of >, and give sbatch --open-mode=append",
-            own.name.display(),
+             To keep it, give >> in place of >, -a to tee, and --open-mode=append to sbatch",
+            name.display(),
             super::files::TRUST_VARIABLE
+        ));
+    }
+    if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {
+        say(format_args!(
+            "the output goes on after its first {shown} bytes; Slurm does not say which file srun prints to, and that has lost \
+             those unless it was opened with >> or --open-mode=append"
         ));
     }
     Ok(())
 }
 
-/// Whether a file has these bytes nowhere from `start` on. A head's file may not be the one that this machine finds.
-fn lacks(destination: Destination, line: &[u8], start: u64) -> io::Result<bool> {
-    let mut file = File::open(destination.name)?;
-    if file.metadata()?.len() < destination.length {
-        return Ok(false);
-    }
-    file.seek(SeekFrom::Start(start))?;
-    let mut bytes = Vec::new();
-    while (&mut file).take(SEARCH_BYTES).read_to_end(&mut bytes)? > 0 {
-        if bytes.windows(line.len()).any(|it| it == line) {
-            return Ok(false);
-        }
-        bytes.drain(..bytes.len().saturating_sub(line.len()));
-    }
-    Ok(true)
+fn cut_file(term: &Term, manifest: &Manifest, shown: u64) -> Option<OsString> {
+    // The machine that sees the file of `srun` need not be the one that conducts.
+    let own = term.rules().output_file.filter(|it| it.disks.is_none() || term.place() == 0)?;
+    let file = manifest.output_file.as_ref()?;
+    // A head's file may not be the one that this machine finds. One that cannot be read here is judged by its length alone.
+    let is_here = file.is(own) && std::fs::metadata(own.name).is_ok_and(|it| it.len() >= own.length);
+    let is_lost = |(line, start)| is_here && lacks(own.name, line, start).unwrap_or(false);
+    (file.is_cut(own, shown) || file.sample(shown).is_some_and(is_lost)).then(|| own.name.into())
+}
+
+/// The program may write the same lines to a file of its own, which other checks look after.
+fn cut_keeper(term: &Term, heritage: &Heritage) -> Option<OsString> {
+    let (search, logged) = (term.warden.folder.as_ref()?.search(), heritage.undo.places());
+    let is_programs = |name| heritage.manifest.files.keys().chain(&logged).any(|it| it.path == name);
+    search.earlier.cut(&term.warden.setting).find(|&name| !is_programs(name)).map(Into::into)
 }

@@ -9,7 +9,7 @@
 //! The `srun` of a batch script is killed with that script, and what it has yet to write is lost. So that is waited for too.
 
 use super::connections::Connection;
-use super::pipeline::{self, Pipeline, Traffic};
+use crate::launch::pipeline::{self, Pipeline, Traffic, parent_of};
 use crate::launch::slurm::{Step, is_step_daemon};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
@@ -51,11 +51,6 @@ pub enum Delivery {
     NoSrun,
     /// Slurm's process on this machine has died, with whatever it had.
     NoDaemon,
-}
-
-fn parent_of(pid: u32) -> Option<u32> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
 }
 
 /// The task of Slurm's that this process is a part of, unless a container hides that.

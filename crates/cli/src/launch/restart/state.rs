@@ -164,6 +164,9 @@ impl Warden {
             };
             self.wait(Duration::MAX, |state| is_formed(state).then_some(()));
             let saved = folder.saved(self.setting.job.machines);
+            if self.setting.variable(super::files::TRUST_VARIABLE).is_some() {
+                folder.search().forgive();
+            }
             self.with(|state| state.logic.handle_saved(saved));
         }
     }
@@ -433,6 +436,7 @@ impl Driver for Term {
     }
 
     fn show(&self, offset: u64, output: &[u8]) {
+        self.warden.folder.iter().for_each(|folder| folder.search().note_output(offset, output));
         if self.warden.streams == Streams::Own {
             showing::show(self, offset, output);
         } else if !self.warden.lock().logic.is_output_cut {
@@ -491,10 +495,15 @@ impl Driver for Term {
 
     fn keep(&self, entry: Entry) -> Result<(), String> {
         let _journal = matches!(entry, Entry::Heritage(_)).then(|| self.lock_journal());
+        let keepers =
+            self.warden.folder.as_ref().filter(|_| matches!(entry, Entry::Shown(_))).map(|folder| {
+                let is_last = self.warden.lock().logic.agreement.ending().is_some();
+                folder.search().keepers(&self.warden.setting, is_last)
+            });
         self.write(|folder| match entry {
             Entry::Share(id, share) => folder.keep_share(&self.incarnation, id, share),
             Entry::Heritage(heritage) => folder.keep_heritage(&self.incarnation, heritage),
-            Entry::Shown(bytes) => folder.keep_shown(&self.incarnation, bytes),
+            Entry::Shown(bytes) => folder.keep_shown(&self.incarnation, bytes, &keepers.unwrap_or_default()),
         })
     }
 }

@@ -104,11 +104,13 @@ pub fn run(
     let has_left = warden.with(|state| state.logic.agreement.has_given_up());
     if !has_left {
         warden.remove_stashes();
+        let is_searching =
+            ending.status != 0 && warden.folder.iter().any(|it| it.search().is_open(&warden.setting));
         // The initiator has the count on its disk, but the job may be resumed without that. A refusal changes nothing.
         if ending.status != Ending::FAILED
             && shown_at_first.is_some_and(|it| it < shown())
             && let Some(term) = warden.term()
-            && term.incarnation.place_of(warden.me).is_some_and(|place| place > 0)
+            && term.incarnation.place_of(warden.me).is_some_and(|place| place > 0 || is_searching)
         {
             term.keep(Entry::Shown(shown())).unwrap_or_else(say);
         }
