@@ -74,7 +74,8 @@ fn is_typed() -> bool {
 /// Whether the task that this process belongs to is a batch script. One that a step has submitted has that step's variables.
 fn is_in_batch_script() -> bool {
     let daemons_title = || {
-        let parent = super::pipeline::parent_of(env::var("SLURM_TASK_PID").ok()?.parse().ok()?)?;
+        let parent =
+            lockclock_sys::ancestry::line_of(env::var("SLURM_TASK_PID").ok()?.parse().ok()?).nth(1)?;
         fs::read_to_string(format!("/proc/{parent}/cmdline")).ok()
     };
     daemons_title().is_some_and(|it| it.starts_with("slurmstepd") && it.contains(".batch"))
