@@ -134,6 +134,20 @@ fn the_build_of_openblas_for_openmp_runs_in_its_caller() {
 }
 
 #[test]
+fn openblas_is_known_under_the_name_of_any_blas() {
+    const LIBRARY: &str = "/usr/lib/x86_64-linux-gnu/openblas-openmp/libopenblas.so.0";
+    if installed(&[LIBRARY]) && has_libraries(&["blas"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/own_products.c", &["-fopenmp", "-lblas"]);
+        sandbox.shell(&format!("mkdir lib; ln -s {LIBRARY} lib/libblas.so.3")).finish().success();
+        for _ in 0..5 {
+            let job = sandbox.shell("LD_LIBRARY_PATH=$PWD/lib OMP_NUM_THREADS=6 ./lockclock run --workers-per-node 2 -- ./own_products");
+            assert_eq!(job.finish().success(), "RIGHT 0 of 120 products are wrong\n");
+        }
+    }
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;

@@ -97,6 +97,7 @@ fn a_job_leaves_the_descriptors_that_only_its_script_uses_alone() {
     fs::write(sandbox.path("go"), "").unwrap();
     eventually("the script to go on", || sandbox.path("gone").exists().then_some(()));
     kill_mains_machine(&status);
+    fs::write(sandbox.path("finish"), "").unwrap();
     let finished = script.finish();
     assert!(finished.stderr.contains("going back to checkpoint"), "{finished:?}");
     assert_eq!(finished.success(), "sum is right\n");

@@ -7,7 +7,10 @@ use std::ffi::CStr;
 /// Whether this file, which has that path, is a build of it.
 pub fn is_openblas(path: &[u8], library: &Object) -> bool {
     let is_its_own = |(name, _): (&CStr, _)| name.to_string_lossy().contains("openblas_set_num_threads");
-    String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+    // conda-forge installs it under these too. Any other library that has a copy of it has globals of its own.
+    let is_standard =
+        ["libblas", "libcblas", "liblapack", "liblapacke"].map(str::as_bytes).contains(&image::stem(path));
+    (is_standard || String::from_utf8_lossy(image::file_name(path)).contains("openblas"))
         && library.functions().any(is_its_own)
 }
 
