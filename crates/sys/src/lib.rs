@@ -17,6 +17,7 @@ pub mod image;
 pub mod pages;
 pub mod platform;
 pub mod process;
+pub mod signal_board;
 pub mod source;
 pub mod spin;
 pub mod spool;

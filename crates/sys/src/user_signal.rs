@@ -16,6 +16,9 @@ pub const ENDING: [c_int; 3] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM];
 /// How long a signal waits before it is forwarded, so that a direct one comes first. Only the forwarded one knows when it was sent.
 pub const DELAY: Duration = Duration::from_millis(50);
 
+/// Signals that come by the two routes further apart than this are two sendings.
+pub const PAIRING: Duration = Duration::from_secs(10);
+
 /// One that has reached the command.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct UserSignal {
@@ -33,8 +36,8 @@ pub struct UserSignal {
 pub enum Mark {
     /// The command has passed it on.
     Forwarded = i32::from_le_bytes(*b"lc:f"),
-    /// The same, but late: the program may have gone back to before it had a handler.
-    Replayed = i32::from_le_bytes(*b"lc:r"),
+    /// The same, but it came before the program began, and is not to kill that.
+    Early = i32::from_le_bytes(*b"lc:e"),
     /// A worker has found that it is no duplicate.
     Admitted = i32::from_le_bytes(*b"lc:a"),
 }
@@ -51,7 +54,8 @@ pub struct Header {
     padding: c_int,
     /// `si_pid`.
     pub sender: c_int,
-    user: u32,
+    /// `si_uid`.
+    pub user: u32,
     /// When a forwarded one came to this machine, [`since_boot`]. It lies in `si_value`.
     pub second: u64,
 }
@@ -145,6 +149,11 @@ impl UserSignal {
         Self { number, sender, user, is_typed: number == libc::SIGINT && code == libc::SI_KERNEL }
     }
 
+    /// One that a process of this user's has sent.
+    pub fn sent_by(number: c_int, sender: u32) -> Self {
+        Self { number, sender: sender as c_int, user: rustix::process::getuid().as_raw(), is_typed: false }
+    }
+
     /// The same, as it is for workers that have another terminal.
     #[must_use]
     pub fn elsewhere(self) -> Self {
@@ -162,7 +171,7 @@ impl UserSignal {
         if self.is_typed && mark == Mark::Forwarded && was_in_foreground(process, came) {
             // A rank that does not use the runtime could not tell the duplicate.
             return true;
-        } else if since_boot() < came + DELAY || self.is_pending_in(process) == Some(true) {
+        } else if since_boot() < came + DELAY || self.is_listed(process, "ShdPnd:") == Some(true) {
             return false;
         }
         // SAFETY: all zeroes is a valid one.
@@ -177,9 +186,14 @@ impl UserSignal {
         true
     }
 
-    fn is_pending_in(self, process: c_int) -> Option<bool> {
+    /// Whether the kernel would discard it.
+    pub fn is_ignored_by(self, process: c_int) -> bool {
+        self.is_listed(process, "SigIgn:") == Some(true)
+    }
+
+    fn is_listed(self, process: c_int, label: &str) -> Option<bool> {
         let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-        let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"))?;
-        Some(u64::from_str_radix(pending.trim(), 16).ok()? >> (self.number - 1) & 1 == 1)
+        let set = status.lines().find_map(|line| line.strip_prefix(label))?;
+        Some(u64::from_str_radix(set.trim(), 16).ok()? >> (self.number - 1) & 1 == 1)
     }
 }

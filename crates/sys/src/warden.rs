@@ -123,6 +123,8 @@ pub enum FromWorker {
     Renew,
     /// A SIGTERM from outside came at this time [`since_boot`]. Answered by [`ToWorker::Go`].
     Signalled(Duration),
+    /// Its [board](crate::signal_board) is at this address. Answered by [`ToWorker::Steps`].
+    Board(u64),
     /// A child is about to run in this directory, with these arguments. Answered by a lease.
     Command(OsString, Vec<OsString>),
     /// With `--data`: this thread is about to start a child. Answered by a lease.
@@ -208,6 +210,8 @@ pub enum ToWorker {
     Inodes(BTreeMap<(u64, u64), u64>),
     /// If any worker has read that descriptor of an earlier command, whether that came to its end.
     DrawnBefore(Option<bool>),
+    /// How far it had got ready for each of the users' signals, before the job went back.
+    Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()]),
     /// Whether it has descended from the program, if that is known.
     Descends(Option<bool>),
     /// Take whatever answer has come for your call, and say again where you stand. To a rank that has prepared: all

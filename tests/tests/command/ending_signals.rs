@@ -22,7 +22,7 @@ fn with_programs() -> Sandbox {
     sandbox
 }
 
-fn await_lines(jobs: &[Running], line: &str, count: usize) {
+pub fn await_lines(jobs: &[Running], line: &str, count: usize) {
     let seen = || jobs.iter().map(|job| job.stderr().matches(line).count()).sum::<usize>();
     eventually(line, || (seen() >= count).then_some(()));
 }
@@ -46,7 +46,7 @@ pub fn ask(
     output
 }
 
-fn kill(sandbox: &Sandbox, name: &str, targets: &str) {
+pub fn kill(sandbox: &Sandbox, name: &str, targets: &str) {
     sandbox.shell(&format!("kill -{name} -- {targets}")).finish().success();
 }
 
@@ -203,7 +203,7 @@ fn nor_does_it_wait_for_the_reader_of_the_output() {
     assert_nothing_left(&sandbox);
 }
 
-fn with_answers() -> Sandbox {
+pub fn with_answers() -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/answers.c", &[]);
     sandbox

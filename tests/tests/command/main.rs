@@ -13,6 +13,7 @@ mod placement;
 mod profile;
 mod refusals;
 mod remote;
+mod replayed_signals;
 mod reports;
 mod slurm;
 mod ssh;

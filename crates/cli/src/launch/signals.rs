@@ -65,7 +65,8 @@ struct State {
     received: BTreeMap<i32, (UserSignal, Instant)>,
     /// When each was last known to be for the whole job.
     for_job: BTreeMap<i32, Instant>,
-    first_for_job: BTreeMap<i32, Instant>,
+    /// When each first reached a worker here, under `restart`.
+    first_delivered: BTreeMap<i32, Instant>,
     /// How many may yet interrupt this process, or have.
     undecided: usize,
 }
@@ -194,10 +195,12 @@ pub fn note_begun() {
 
 /// Says that the whole job has been sent this signal.
 pub fn note_for_job(signal: i32) {
-    change(|state| {
-        state.for_job.insert(signal, Instant::now());
-        state.first_for_job.entry(signal).or_insert_with(Instant::now);
-    });
+    change(|state| _ = state.for_job.insert(signal, Instant::now()));
+}
+
+/// Says that a worker on this machine has had this signal, and did not ignore it.
+pub fn note_delivered(signal: i32) {
+    state().first_delivered.entry(signal).or_insert_with(Instant::now);
 }
 
 /// Whether the program has yet to outlive the first Ctrl-C or hangup. Resumed from its answer to that, it would only end again.
@@ -205,7 +208,7 @@ pub fn may_be_ending() -> bool {
     /// SIGHUP more often means something else.
     const SECONDS: [(i32, u64); 2] = [(SIGINT, 3600), (SIGHUP, 600)];
     SECONDS.into_iter().filter(|&(signal, _)| !is_idle_hangup(signal)).any(|(signal, seconds)| {
-        state().first_for_job.get(&signal).is_some_and(|came| came.elapsed().as_secs() < seconds)
+        state().first_delivered.get(&signal).is_some_and(|came| came.elapsed().as_secs() < seconds)
     })
 }
 

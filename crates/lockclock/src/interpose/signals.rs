@@ -2,10 +2,11 @@
 
 use super::{Stage, Use, fail};
 use crate::next;
-use crate::runtime::keeps_faults;
 use crate::runtime::mask::{FAULTS, real_sigmask};
-use crate::runtime::signals::{PROGRAMS_STACK, change_action};
+use crate::runtime::signals::{PROGRAMS_STACK, change_action, note_step};
+use crate::runtime::{inside, keeps_faults};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
+use lockclock_sys::signal_board::Step;
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigaction(
@@ -89,6 +90,9 @@ unsafe extern "C" fn pthread_sigmask(how: c_int, new: *const sigset_t, old: *mut
         let old = stage.lend(old.cast(), Use::Updates(size_of::<sigset_t>()));
         let error = real_sigmask()(how, new.cast(), old.cast());
         stage.finish(0);
+        if let Some(set) = allowed.filter(|_| error == 0 && how != libc::SIG_UNBLOCK && !inside()) {
+            note_step(Step::Block, |signal| libc::sigismember(&set, signal) == 1);
+        }
         error
     }
 }

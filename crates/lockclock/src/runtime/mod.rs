@@ -45,6 +45,7 @@ mod own_time;
 pub mod pause;
 mod probe;
 mod prologue;
+pub mod readiness;
 pub mod signalfd;
 pub(crate) mod signals;
 mod site;

@@ -9,9 +9,10 @@ use super::fork_safe::ForkSafe;
 use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
-use super::{alarm, exempt, overruns, pause, prologue, user_signals};
+use super::{alarm, exempt, overruns, pause, prologue, readiness, user_signals};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
+use lockclock_sys::signal_board::Step;
 use lockclock_sys::stack::{self, Stack};
 use lockclock_sys::user_signal::{self, Header, Mark};
 use lockclock_sys::warden::PAUSE_SIGNAL;
@@ -432,17 +433,26 @@ pub fn around_actions(ask: fn(c_int), tell: fn(c_int)) {
 pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     AROUND_ACTIONS.get().inspect(|[ask, _]| ask(signal));
     let old = replace_action(signal, new)?;
+    note_step(Step::Action, |it| it == signal && new.is_some());
     if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
         AROUND_ACTIONS.get().inspect(|[_, tell]| tell(signal));
     }
     Some(old)
 }
 
-/// Whether a signal is a duplicate, is ignored for now, or has been replayed to a program that has yet to install its handler.
+/// Counts a step towards [`readiness`]. How many a handler takes depends on when its signals come.
+pub(crate) fn note_step(step: Step, is_for: impl Fn(c_int) -> bool) {
+    if !in_handler() {
+        readiness::note_step(step, is_for);
+    }
+}
+
+/// Whether a signal is a duplicate, is ignored or withheld for now, or has come before the program and finds no handler.
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
-    Header::of(info).is(Mark::Replayed) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
+    Header::of(info).is(Mark::Early) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
         || !user_signals::admit(info) | user_signals::ignore(info.si_signo)
+        || user_signals::withhold(info)
 }
 
 fn as_handler<R>(work: impl FnOnce() -> R) -> R {

@@ -6,17 +6,17 @@
 //! Why it is safe. `main` and ranks drop a signal only against one that they have admitted from the same sender by the other
 //! route. Signals that all take one route are never dropped.
 
+use super::readiness::{self, BOARD};
 use super::state::{is_child_of_vfork, joined};
 use libc::{c_int, siginfo_t};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::ancestry;
-use lockclock_sys::user_signal::{self, Header, Mark, PASSED};
+use lockclock_sys::user_signal::{self, ENDING, Header, Mark, PASSED};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-/// Signals that come by the two routes further apart than this are two sendings.
-const PAIRING_SECONDS: i16 = 10;
+const PAIRING_SECONDS: i16 = user_signal::PAIRING.as_secs() as i16;
 
 /// So many senders are remembered.
 const SENDERS: usize = 8;
@@ -24,6 +24,7 @@ const SENDERS: usize = 8;
 /// For each of the signals, packed [`Unpaired`]s. A handler can take no lock.
 static UNPAIRED: [[AtomicU64; SENDERS]; PASSED.len()] = [const { [const { AtomicU64::new(0) }; _] }; _];
 static PAIRS_SIGTERM: AtomicBool = AtomicBool::new(true);
+static IS_ADJOURNING: AtomicBool = AtomicBool::new(false);
 static NEXT_SLOT: AtomicUsize = AtomicUsize::new(0);
 
 /// Whether an admitted one has been made pending again. A duplicate that has come just before has swallowed it, and stands for it.
@@ -107,6 +108,22 @@ pub fn admit(info: &mut siginfo_t) -> bool {
     IS_PUT_BACK[index].swap(false, Relaxed) | is_new(header, index)
 }
 
+/// Says whether the job is about to stop at a last checkpoint.
+pub fn set_adjourning(is_so: bool) {
+    IS_ADJOURNING.store(is_so, Relaxed);
+}
+
+/// Whether an admitted signal is kept from the program: until that is [ready](readiness), or for good if it asks for an end that
+/// is coming anyway. The last checkpoint must not have the answer to that.
+pub(super) fn withhold(info: &mut siginfo_t) -> bool {
+    let header = Header::of(info);
+    let is_needless = IS_ADJOURNING.load(Relaxed) && ENDING.contains(&header.number);
+    index_of(header.number).is_some_and(|index| {
+        let is_others = || header.sender != rustix::process::getpid().as_raw_pid();
+        header.is(Mark::Admitted) && is_others() && (is_needless || readiness::hold(header, index))
+    })
+}
+
 /// Takes the signal if it is pending, and makes it pending again unless it is a duplicate. True if it has dropped one.
 pub fn drop_duplicate(signal: c_int) -> bool {
     let Some(index) = index_of(signal) else {
@@ -125,7 +142,7 @@ pub fn drop_duplicate(signal: c_int) -> bool {
 }
 
 fn is_new(header: &mut Header, index: usize) -> bool {
-    let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Replayed);
+    let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Early);
     let is_direct = [libc::SI_USER, libc::SI_KERNEL].contains(&header.code) && !header.is(Mark::Admitted);
     if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {
         return true;
@@ -144,7 +161,15 @@ fn is_new(header: &mut Header, index: usize) -> bool {
     let known = UNPAIRED[index].iter().find(|slot| Unpaired::unpack(slot.load(Relaxed)).sender == sender);
     let slot = known.unwrap_or_else(|| &UNPAIRED[index][NEXT_SLOT.fetch_add(1, Relaxed) % SENDERS]);
     let before = slot.fetch_update(Relaxed, Relaxed, |word| Some(add(word).0.pack()));
-    add(before.expect("it always changes")).1 || is_direct && sender == own
+    let is_new = add(before.expect("it always changes")).1;
+    // What the program or its child has sent would be sent again.
+    if is_new && (is_forwarded || !may_descend(sender, own)) {
+        readiness::note_admitted(index);
+        if is_direct {
+            BOARD.0[index].add_direct(sender as u32);
+        }
+    }
+    is_new || is_direct && sender == own
 }
 
 /// A thread's script that signals its parent means the program, and signals no other process.

@@ -50,6 +50,7 @@ pub fn start() {
 pub fn forget() {
     CAME_AT.store(0, Relaxed);
     senders::forget();
+    runtime::user_signals::set_adjourning(false);
     HAS_SIGNALLED_CHILD.set(false);
 }
 
@@ -90,6 +91,7 @@ pub fn divert_early(info: &siginfo_t) -> Option<bool> {
 
 fn pass_on() {
     REQUESTS.fetch_add(1, Relaxed);
+    runtime::user_signals::set_adjourning(true);
     if CAME_AT.load(Relaxed) == 0 {
         CAME_AT.store(now(), Relaxed);
         HAS_SIGNALLED_CHILD.set(has_children());

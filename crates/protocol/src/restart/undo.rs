@@ -346,6 +346,8 @@ pub enum Record {
     Surroundings(u64, Arc<ByteBuf>),
     /// This rank, or `main`, has first been started by that command. So does this.
     Began(WorkerId, u64),
+    /// This rank, or `main`, has set this signal's action so many times, and has blocked it so many times.
+    Readied(WorkerId, i32, [u8; 2]),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -388,7 +390,7 @@ impl Record {
             | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
-            Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) => None,
+            Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,

@@ -583,6 +583,7 @@ impl Host for Machine {
             self.halt(written).await?;
         }
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
+        super::user_signals::read_boards(term)?;
         // A later attempt would find nothing left to sync, and take the lost bytes for saved.
         let changed = self.sync_changes(Some(id)).map_err(|failure| match failure {
             Failure::Obstacle(what) => term.stop(what),

@@ -20,6 +20,7 @@
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
 mod beginnings;
+mod boards;
 mod budget;
 mod connections;
 mod dismissals;

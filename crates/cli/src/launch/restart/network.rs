@@ -12,8 +12,10 @@ use lockclock_node::seal::{JobKey, SealedStream, fingerprint};
 use lockclock_node::sendings::Claim;
 use lockclock_node::version::Version;
 use lockclock_protocol::Time;
-use lockclock_protocol::restart::{Beat, Note};
-use std::collections::VecDeque;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Beat, CheckpointId, Note};
+use lockclock_sys::user_signal::UserSignal;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
@@ -42,6 +44,16 @@ pub enum Message {
     Signalled(u16, Claim, Time),
     /// To a spare: a checkpoint has what the program made of the oldest such signal.
     SignalSaved(i32),
+    SignalTaken(Taken),
+}
+
+/// A signal that has been sent straight to the processes of some workers.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct Taken {
+    pub signal: UserSignal,
+    pub workers: BTreeSet<WorkerId>,
+    /// The last checkpoint to have been attempted by then.
+    pub follows: CheckpointId,
 }
 
 /// All that is needed to reach another warden of the job.

@@ -1,5 +1,6 @@
 //! What a warden knows of its machine's processes and connections in one incarnation. The next begins with none of it.
 
+use super::boards::Boards;
 use super::files::arguments::ChildrensWork;
 use super::files::{Recorder, Watch};
 use super::lineage::Lineage;
@@ -114,6 +115,7 @@ pub struct Worker {
 /// One incarnation's workers on this machine.
 #[derive(Default)]
 pub struct WorkerState {
+    pub boards: Boards,
     pub all: BTreeMap<WorkerId, Worker>,
     pub may_revive: bool,
     pub is_pausing: bool,

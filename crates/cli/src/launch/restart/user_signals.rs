@@ -1,20 +1,26 @@
 //! Passes signals on to `main`, or to each rank here.
 //!
 //! Going back undoes what the program has made of a signal, and nobody sends it again. So every warden keeps each one until a
-//! later checkpoint is whole, and replays it in any incarnation that begins from an earlier one.
+//! later checkpoint is whole, and replays it in any incarnation that begins from an earlier one. There it waits until the program is
+//! as ready for it as it had been, which the wardens know from the workers' [`boards`].
 
-use super::network::Message;
+use super::boards::{self, News, Watched};
+use super::network::{Message, Taken};
 use super::run::{Phase, WorkerState};
-use super::state::{Term, Warden};
+use super::state::{Term, Warden, complete};
+use super::workers::bears_mark;
 use crate::launch::signals;
 use crate::threads;
 use lockclock_node::sendings::{Claim, REPEAT, Sendings};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{CheckpointId, Driver, Over};
 use lockclock_protocol::{Slot, Time, WorkerId};
-use lockclock_sys::user_signal::{DELAY, Mark, UserSignal};
+use lockclock_sys::signal_board::Steps;
+use lockclock_sys::user_signal::{DELAY, Mark, PAIRING, PASSED, UserSignal};
 use lockclock_sys::warden::since_boot;
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -35,9 +41,10 @@ enum Word {
 
 struct Kept {
     signal: UserSignal,
-    mark: Mark,
     came: Duration,
-    /// The last checkpoint to have been attempted when it was last passed on in this incarnation.
+    /// The workers that it was sent to, if it was not sent to the command.
+    only: Option<BTreeSet<WorkerId>>,
+    /// The last checkpoint to have been attempted when it was last passed on.
     follows: Option<CheckpointId>,
     reached: BTreeSet<WorkerId>,
 }
@@ -99,78 +106,165 @@ pub fn start_sharing(warden: Arc<Warden>) {
 /// For a spare, which cannot tell for itself which signals a checkpoint has.
 pub fn forget_oldest(number: i32) {
     let mut kept = kept();
-    kept.iter().position(|it| it.signal.number == number).inspect(|&index| _ = kept.remove(index));
+    kept.iter()
+        .position(|it| it.only.is_none() && it.signal.number == number)
+        .inspect(|&index| _ = kept.remove(index));
 }
 
 /// Takes a signal that is the program's.
 pub fn add(signal: UserSignal) {
     signals::note_for_job(signal.number);
-    let mut kept = kept();
-    if kept.len() == MAX_KEPT {
-        kept.pop_front();
-    }
-    kept.push_back(Kept {
+    keep(Kept { signal, came: since_boot(), only: None, follows: None, reached: BTreeSet::new() });
+}
+
+/// Takes one that some workers have had without the command.
+pub fn add_taken(Taken { signal, workers, follows }: Taken) {
+    keep(Kept {
         signal,
         came: since_boot(),
-        mark: Mark::Forwarded,
-        follows: None,
-        reached: BTreeSet::new(),
+        only: Some(workers.clone()),
+        follows: Some(follows),
+        reached: workers,
     });
+}
+
+/// Of a sending to every process, only the command's copy is kept.
+fn keep(new: Kept) {
+    let mut kept = kept();
+    kept.retain(|it| !it.is_copy_of(&new));
+    if kept.iter().all(|it| !new.is_copy_of(it)) {
+        if kept.len() == MAX_KEPT {
+            kept.pop_front();
+        }
+        kept.push_back(new);
+    }
+}
+
+fn is_receiver(term: &Term, worker: WorkerId) -> bool {
+    term.warden.setting.job.mode != Mode::Threads || worker == WorkerId(0)
+}
+
+/// Watches a new process's board, and gives the steps that its worker had taken before the job went back.
+pub fn greet(term: &Term, worker: WorkerId, pid: u32, address: u64) -> Result<[Steps; PASSED.len()], Over> {
+    if !is_receiver(term, worker) {
+        return Ok(Default::default());
+    }
+    let steps = term.with(|state| {
+        let logs = state.logic.heritage.iter().map(|it| &it.undo);
+        boards::logged_steps(logs.flat_map(|it| it.records_under(term.incarnation.founder.boot)), worker)
+    })?;
+    term.with(|state| state.run.workers.boards.clone())?.add(worker, Watched::begin(pid, address, steps));
+    Ok(steps)
+}
+
+/// Has the other wardens hear of what is new on this machine's boards. That must be done before each checkpoint too, so that it is
+/// known which signals that has.
+pub fn read_boards(term: &Term) -> Result<(), Over> {
+    let (boards, recorder) =
+        term.wait(|state| Some((state.run.workers.boards.clone(), state.run.workers.recorder.clone())))?;
+    if !boards.have_news() {
+        return Ok(());
+    }
+    let recorder = recorder.lock().expect("a panic aborts");
+    let News { records, direct } =
+        boards.take_news(|sender| bears_mark(sender, term.incarnation.founder.boot));
+    for (signal, workers) in direct {
+        let taken = Taken { signal, workers, follows: recorder.interval };
+        add_taken(taken.clone());
+        if !term.with(|state| state.has_had_sigterm())? {
+            signals::note_delivered(signal.number);
+        }
+        // One that asks for an end may mean that this machine is shutting down, and is not to outlive it.
+        if !signal.asks_for_end() && kept().iter().any(|it| it.only.is_some() && it.signal == signal) {
+            let others = (0..term.warden.setting.job.machines).filter(|&it| it != term.me().machine);
+            others.for_each(|it| term.warden.network.beats_to(it).send(Message::SignalTaken(taken.clone())));
+        }
+    }
+    complete(term.log(recorder.interval, records))
 }
 
 /// Passes signals on until the incarnation is over.
 pub fn pass_on(term: &Term) -> Result<(), Over> {
+    static HAS_SERVED: AtomicBool = AtomicBool::new(false);
+    let begun = since_boot();
+    let is_first =
+        term.incarnation.number == 0 || term.rules().is_resuming && !HAS_SERVED.swap(true, Relaxed);
     forget_saved(term)?;
-    for it in kept().iter_mut() {
-        // A program must not be spared an end for want of a handler. It may have been about to die when the job went back.
-        // But many outlive a hangup, and must not die of it now that they are back before their handler.
-        let is_past_hangup = it.signal.number == libc::SIGHUP && it.follows.is_some();
-        if is_past_hangup || !it.signal.asks_for_end() {
-            it.mark = Mark::Replayed;
-        }
-        (it.follows, it.reached) = (None, BTreeSet::new());
-    }
     loop {
         std::thread::sleep(DELAY);
+        // Whatever the program had done when a signal came is logged before it gets that.
+        let due = since_boot().saturating_sub(DELAY);
+        read_boards(term)?;
         if forget_saved(term)? > 0 {
+            let behind = term.with(|state| state.run.workers.boards.clone())?.behind();
             let recorder = term.with(|state| state.run.workers.recorder.clone())?;
             let recorder = recorder.lock().expect("a panic aborts");
-            term.with(|state| deliver(&state.run.workers, term.warden.setting.job.mode, recorder.interval))?;
+            term.with(|state| {
+                // A checkpoint that is being taken might have the signal or not. The last must have no answer to a request for an end.
+                let may_pass = |it: &&mut Kept| {
+                    !(state.run.workers.is_pausing || state.has_had_sigterm() && it.signal.asks_for_end())
+                };
+                for it in kept().iter_mut().filter(|it| it.came <= due).filter(may_pass) {
+                    let is_early = is_first && it.came < begun && !it.signal.asks_for_end();
+                    let mark = if is_early { Mark::Early } else { Mark::Forwarded };
+                    it.deliver(term, &state.run.workers, &behind, mark, recorder.interval);
+                }
+            })?;
         }
     }
 }
 
-/// Forgets those that came before the last whole checkpoint, and counts the rest.
+/// Forgets those that came before the last whole checkpoint, and counts the rest. Those of an earlier incarnation are due again.
 fn forget_saved(term: &Term) -> Result<usize, Over> {
     let last =
         term.wait(|state| Some(state.logic.heritage.as_ref().map(|it| it.manifest.id).unwrap_or_default()))?;
     let is_saved = |it: &Kept| it.follows.is_some_and(|checkpoint| checkpoint < last);
     let is_spare = |&machine: &u16| term.incarnation.members.iter().all(|it| it.machine != machine);
     let mut kept = kept();
-    for saved in kept.iter().filter(|it| is_saved(it) && term.place() == 0) {
+    for saved in kept.iter().filter(|it| is_saved(it) && it.only.is_none() && term.place() == 0) {
         let links =
             (0..term.warden.setting.job.machines).filter(is_spare).map(|it| term.warden.network.beats_to(it));
         links.for_each(|link| link.send(Message::SignalSaved(saved.signal.number)));
     }
     kept.retain(|it| !is_saved(it));
+    let is_undone = |it: &&mut Kept| it.follows.is_some_and(|it| it.incarnation < term.incarnation.number);
+    kept.iter_mut().filter(is_undone).for_each(|it| (it.follows, it.reached) = (None, BTreeSet::new()));
     Ok(kept.len())
 }
 
-fn deliver(workers: &WorkerState, mode: Mode, interval: CheckpointId) {
-    // A checkpoint that is being taken might have the signal or not.
-    if workers.is_pausing {
-        return;
+impl Kept {
+    fn is_copy_of(&self, other: &Self) -> bool {
+        (self.only.is_some() && other.only.is_none())
+            && self.signal.number == other.signal.number
+            && self.came.abs_diff(other.came) <= PAIRING
     }
-    for kept in kept().iter_mut().filter(|it| since_boot() >= it.came + DELAY) {
-        kept.follows.get_or_insert(interval);
-        for (&id, worker) in workers.all.iter().filter(|&(&id, _)| mode != Mode::Threads || id == WorkerId(0))
-        {
+
+    fn deliver(
+        &mut self,
+        term: &Term,
+        workers: &WorkerState,
+        behind: &BTreeSet<(WorkerId, i32)>,
+        mark: Mark,
+        interval: CheckpointId,
+    ) {
+        self.follows.get_or_insert(interval);
+        for (&id, worker) in workers.all.iter().filter(|&(&id, _)| is_receiver(term, id)) {
             if let (Phase::Running, Some((pid, _)), Some(_)) = (&worker.phase, &worker.line, worker.thread)
-                && !kept.reached.contains(&id)
-                && kept.signal.try_send(*pid as i32, kept.mark, kept.came)
+                && self.only.iter().all(|only| only.contains(&id))
+                && !self.reached.contains(&id)
             {
-                kept.reached.insert(id);
-                kept.follows = Some(interval);
+                // Its handler may have it ignored from then on.
+                let is_ignored = self.signal.is_ignored_by(*pid as i32);
+                if is_ignored && behind.contains(&(id, self.signal.number)) {
+                    // The kernel would discard it, as under `nohup`, before the worker could keep it.
+                    self.follows = None;
+                } else if self.signal.try_send(*pid as i32, mark, self.came) {
+                    self.reached.insert(id);
+                    self.follows = Some(interval);
+                    if !is_ignored {
+                        signals::note_delivered(self.signal.number);
+                    }
+                }
             }
         }
     }

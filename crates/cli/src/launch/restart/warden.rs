@@ -317,6 +317,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
             }
             (Message::Note(_), None) => return,
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
+            (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
             (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
     }

@@ -207,6 +207,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 settle(is_settled)?;
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
+            FromWorker::Board(address) => {
+                let steps = super::user_signals::greet(term, id, pid, address)?;
+                warden::send(socket, &encode(&ToWorker::Steps(steps))).map_err(|_| Over)?
+            }
             FromWorker::ChildFailed(suspicion, time) => {
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
             }

@@ -57,7 +57,15 @@ pub fn greet() {
     LazyLock::force(&threads::LOCKING_CODE);
     LazyLock::force(&registrations::SEQUENCES);
     termination::read_environment();
+    show_board();
     IS_ACTIVE.set(true);
+}
+
+fn show_board() {
+    runtime::readiness::learn(|address| match ask_control(&FromWorker::Board(address)) {
+        ToWorker::Steps(all) => all,
+        _ => unreachable!("there is no other answer"),
+    });
 }
 
 /// To be called by the program's thread, before it runs.
@@ -244,6 +252,7 @@ fn come_back(
     files::forget_socket();
     crate::restart::KNOWS_COPIES.set(false);
     termination::forget();
+    show_board();
     dispatch::start().expect("it could be started before");
     numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
 }
