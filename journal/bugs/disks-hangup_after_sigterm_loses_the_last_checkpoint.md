@@ -4,4 +4,5 @@
 - **Showed as** a job that stopped at the checkpoint before. systemd sends that pair as a session ends.
 - **Cause.** The SIGHUP reached the program, and no checkpoint may have the answer to one.
 - **Fix.** After SIGTERM, neither wardens nor workers give the program another request for an end. Only a signal that has reached a program which does not ignore it puts checkpoints off.
+  The test then found that another signal's handler could run while SIGTERM was being passed on, and let a pause in. The resumed job stopped itself. Such signals now wait.
 - **Test.** `a_hangup_that_follows_sigterm_does_not_cost_the_last_checkpoint` in `tests/tests/command/replayed_signals.rs`.

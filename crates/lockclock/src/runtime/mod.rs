@@ -74,9 +74,9 @@ pub use overruns::{forget_skipped, skipped_periods};
 pub use own_time::own_time;
 pub use signals::{
     action_of, adopt_thread, around_actions, deferred_fatal, die, divert_termination, fatal_request,
-    in_handler, interrupt_call, is_in_handler, is_on_handlers_stack, keep_sigsys, may_be_in_handler,
-    note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys, reserve_signal,
-    signals_relayed, take_handled,
+    held_off, in_handler, interrupt_call, is_in_handler, is_on_handlers_stack, keep_sigsys,
+    may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,
+    reserve_signal, signals_relayed, take_handled,
 };
 pub use site::{note_allocation, note_region};
 pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, shared_ranges};

@@ -42,6 +42,8 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 /// Whether the program handles that without `SA_RESTART`.
 static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
+/// What it has asked to be blocked meanwhile.
+static DIVERTEDS_MASK: AtomicU64 = AtomicU64::new(0);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
 static RUNNER: OnceLock<Runner> = OnceLock::new();
@@ -219,6 +221,7 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
             }
             if let (libc::SIGTERM, Some(new)) = (signal, &new) {
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
+                DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
             }
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
@@ -232,9 +235,14 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
     if is_diverted(signal) && has_handler(&action) {
         action.sa_flags |= libc::SA_RESTART;
         // SAFETY: the set is whole.
-        unsafe { libc::sigaddset(&mut action.sa_mask, PAUSE_SIGNAL) };
+        held_off().for_each(|other| _ = unsafe { libc::sigaddset(&mut action.sa_mask, other) });
     }
     action
+}
+
+/// The signals that wait while one is diverted. Another's handler would let a pause in.
+pub fn held_off() -> impl Iterator<Item = c_int> {
+    TERMINATIONS.into_iter().filter(|&it| it != libc::SIGTERM).chain([libc::SIGCHLD, PAUSE_SIGNAL])
 }
 
 fn is_diverted(signal: c_int) -> bool {
@@ -246,10 +254,14 @@ fn undivert(context: &mut libc::ucontext_t) {
     if INTERRUPTS_CALLS.load(Relaxed) {
         interrupt_call(context);
     }
-    // SAFETY: the set is whole.
-    if unsafe { libc::sigismember(&context.uc_sigmask, PAUSE_SIGNAL) } == 0 {
-        change_mask(libc::SIG_UNBLOCK, [PAUSE_SIGNAL]);
-    }
+    let blocked = first_word(&context.uc_sigmask) | DIVERTEDS_MASK.load(Relaxed) & !(1 << (PAUSE_SIGNAL - 1));
+    change_mask(libc::SIG_UNBLOCK, held_off().filter(|other| blocked >> (other - 1) & 1 == 0));
+}
+
+/// It is the kernel's whole set.
+fn first_word(set: &libc::sigset_t) -> u64 {
+    // SAFETY: a set is made of words.
+    unsafe { *std::ptr::from_ref(set).cast() }
 }
 
 /// If the kernel has stepped back to make a call again that was waiting, has that fail with `EINTR` instead.

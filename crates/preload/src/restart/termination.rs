@@ -41,7 +41,7 @@ pub fn start() {
         runtime::divert_termination(divert);
         if runtime::action_of(SIGTERM).sa_sigaction == libc::SIG_DFL {
             actions::keep_signal(SIGTERM, handle, libc::SA_RESTART);
-            actions::hold_off(PAUSE_SIGNAL, SIGTERM);
+            runtime::held_off().for_each(|other| actions::hold_off(other, SIGTERM));
         }
     }
 }
