@@ -236,8 +236,16 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
         action.sa_flags |= libc::SA_RESTART;
         // SAFETY: the set is whole.
         held_off().for_each(|other| _ = unsafe { libc::sigaddset(&mut action.sa_mask, other) });
+    } else if holds_pause_off(signal) && has_handler(&action) {
+        // SAFETY: likewise.
+        unsafe { libc::sigaddset(&mut action.sa_mask, PAUSE_SIGNAL) };
     }
     action
+}
+
+/// Whether a signal may be kept from the program for the sake of the last checkpoint. A copy could not tell that any more.
+fn holds_pause_off(signal: c_int) -> bool {
+    user_signal::ENDING.contains(&signal) && DIVERSION.get().is_some()
 }
 
 /// The signals that wait while one is diverted. Another's handler would let a pause in.
@@ -250,11 +258,12 @@ fn is_diverted(signal: c_int) -> bool {
 }
 
 /// For a signal that is the program's after all: takes back what [`interposed`] has added to its action.
-fn undivert(context: &mut libc::ucontext_t) {
-    if INTERRUPTS_CALLS.load(Relaxed) {
+fn undivert(signal: c_int, context: &mut libc::ucontext_t) {
+    if is_diverted(signal) && INTERRUPTS_CALLS.load(Relaxed) {
         interrupt_call(context);
     }
-    let blocked = first_word(&context.uc_sigmask) | DIVERTEDS_MASK.load(Relaxed) & !(1 << (PAUSE_SIGNAL - 1));
+    let asked = if is_diverted(signal) { DIVERTEDS_MASK.load(Relaxed) } else { u64::MAX };
+    let blocked = first_word(&context.uc_sigmask) | asked & !(1 << (PAUSE_SIGNAL - 1));
     change_mask(libc::SIG_UNBLOCK, held_off().filter(|other| blocked >> (other - 1) & 1 == 0));
 }
 
@@ -355,7 +364,7 @@ pub fn take_handled() -> u64 {
 pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
     DIVERSION.get_or_init(|| divert);
     user_signals::leave_sigterm_alone();
-    replace_action(libc::SIGTERM, Some(action_of(libc::SIGTERM)));
+    user_signal::ENDING.into_iter().for_each(|it| _ = replace_action(it, Some(action_of(it))));
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
@@ -374,9 +383,9 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
     {
         return;
-    } else if is_diverted(signal) {
+    } else if holds_pause_off(signal) {
         // SAFETY: likewise.
-        undivert(unsafe { &mut *context.cast() });
+        undivert(signal, unsafe { &mut *context.cast() });
     }
     if is_fatal_request(signal) {
         if !has_last_words(signal) {

@@ -10,6 +10,7 @@ use crate::trap::{delivery, shelter};
 use libc::{REG_RSP, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::process::JOB_ENDED;
+use lockclock_sys::user_signal::ENDING;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 
@@ -30,7 +31,7 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         }
         // The runtime's own action for it holds a pause off.
         libc::SYS_rt_sigaction
-            if first == libc::SIGTERM as usize && restart::is_active() && runtime::inside() =>
+            if ENDING.contains(&(first as c_int)) && restart::is_active() && runtime::inside() =>
         {
             return None;
         }
