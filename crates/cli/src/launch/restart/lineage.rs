@@ -167,3 +167,11 @@ impl Drop for Ring {
         unsafe { munmap(self.address as *mut _, 2 * PAGE_BYTES) }.expect("it is mapped");
     }
 }
+
+/// Whether a process was started as a node or worker of the job that has this `founder`, by any warden under this kernel.
+pub fn bears_mark(pid: u32, founder: u64) -> bool {
+    let (start, end) = (format!("{}=", lockclock_sys::warden::COMMAND_VARIABLE), format!(" {founder}"));
+    let is_mark =
+        |variable: &[u8]| variable.starts_with(start.as_bytes()) && variable.ends_with(end.as_bytes());
+    std::fs::read(format!("/proc/{pid}/environ")).is_ok_and(|all| all.split(|&byte| byte == 0).any(is_mark))
+}

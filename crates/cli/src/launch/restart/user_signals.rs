@@ -5,10 +5,10 @@
 //! as ready for it as it had been, which the wardens know from the workers' [`boards`].
 
 use super::boards::{self, News, Watched};
+use super::lineage::bears_mark;
 use super::network::{Message, Taken};
 use super::run::{Phase, WorkerState};
 use super::state::{Term, Warden, complete};
-use super::workers::bears_mark;
 use crate::launch::signals;
 use crate::threads;
 use lockclock_node::sendings::{Claim, REPEAT, Sendings};

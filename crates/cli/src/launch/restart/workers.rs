@@ -2,6 +2,7 @@
 
 use super::files::arguments::ChildrensWork;
 use super::files::{Recorder, claims, inodes, looks, own, resolve};
+use super::lineage::bears_mark;
 use super::logging::record;
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
@@ -343,14 +344,6 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
         }
     }
-}
-
-/// Whether a process was started as a node or worker of the job that has this `founder`, by any warden under this kernel.
-pub fn bears_mark(pid: u32, founder: u64) -> bool {
-    let (start, end) = (format!("{}=", warden::COMMAND_VARIABLE), format!(" {founder}"));
-    let is_mark =
-        |variable: &[u8]| variable.starts_with(start.as_bytes()) && variable.ends_with(end.as_bytes());
-    std::fs::read(format!("/proc/{pid}/environ")).is_ok_and(|all| all.split(|&byte| byte == 0).any(is_mark))
 }
 
 /// Lets a new worker begin, or sends it the process that it is to become.
