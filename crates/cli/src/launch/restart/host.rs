@@ -4,13 +4,13 @@ use super::budget::{self, Budget};
 use super::files::guards::{Guards, Wanted};
 use super::files::{self, Aside, Duty, Recorder, Survey, Undoing, Users, locks, sections};
 use super::inquiries;
+use super::lineage::bears_mark;
 use super::logging::record;
 use super::nodes::Running;
 use super::process;
 use super::run::{Phase, Run, Worker};
 use super::state::{State, Term, complete};
 use super::streams::Streams;
-use super::workers::bears_mark;
 use crate::status::picture::Picture;
 use crate::terminal::say;
 use crate::threads;
@@ -583,6 +583,7 @@ impl Host for Machine {
             self.halt(written).await?;
         }
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
+        super::user_signals::read_boards(term)?;
         // A later attempt would find nothing left to sync, and take the lost bytes for saved.
         let changed = self.sync_changes(Some(id)).map_err(|failure| match failure {
             Failure::Obstacle(what) => term.stop(what),
