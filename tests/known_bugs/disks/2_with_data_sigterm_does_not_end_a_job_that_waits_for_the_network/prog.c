@@ -1,0 +1,3 @@
+#include "gate.h"
+
+int main(void) { gate("one"); }
