@@ -148,6 +148,23 @@ fn openblas_is_known_under_the_name_of_any_blas() {
 }
 
 #[test]
+fn an_archive_of_that_name_is_trusted_only_if_it_is_no_other_makers() {
+    for (maker, verdict) in [("blas", "trusted"), ("openblas-openmp", "unknown"), ("blis-serial", "unknown")]
+    {
+        let script = format!(
+            "mkdir {maker}; echo 'int dot(void) {{ return 0; }}' | cc -c -xc - -o dot.o; ar rc {maker}/libblas.a dot.o
+            ln -s {maker}/libblas.a; echo 'int dot(void); int main(void) {{ return dot(); }}' > user.c
+            ./lockclock cc user.c libblas.a; ./lockclock doctor ./a.out"
+        );
+        let said = Sandbox::new().shell(&script).finish().success();
+        assert!(
+            said.lines().any(|line| line.trim().starts_with(verdict) && line.contains("a.out")),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;

@@ -105,6 +105,24 @@ fn a_job_leaves_the_descriptors_that_only_its_script_uses_alone() {
 }
 
 #[test]
+fn a_nestable_lock_that_was_held_at_the_checkpoint_still_keeps_ranks_out() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/ranks/nested_turns.c", &["-fopenmp", "-llockclock"]);
+    let name = sandbox.job_name();
+    let job = sandbox.start(&format!(
+        "run --nodes 4 --ranks 3 --name {name} {RESTART} {CHECKPOINTS} -- ./nested_turns count"
+    ));
+    eventually("the lock", || job.stderr().contains("held").then_some(()));
+    let taken = await_status(&sandbox, "a status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {
+        it["checkpoints"].as_u64() >= Some(taken + 2)
+    }));
+    await_status(&sandbox, "a restart", |it| it["restarts"].as_u64() >= Some(1));
+    fs::write(sandbox.path("finish"), "").unwrap();
+    assert_eq!(job.finish().success(), "ok\n".repeat(3));
+}
+
+#[test]
 fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     let sandbox = Sandbox::new();
     let job = start_unwary(&sandbox, CHECKPOINTS, "150");

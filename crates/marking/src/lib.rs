@@ -5,3 +5,5 @@ pub mod names;
 pub mod note;
 pub mod policy;
 mod trusted;
+
+pub use trusted::name_of_input;

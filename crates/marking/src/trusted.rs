@@ -51,7 +51,7 @@ const ENTRIES: &[Entry] = &[
     },
     Entry {
         names: "libblas libcblas liblapack liblapacke",
-        when: When::NotFrom("blis mkl atlas flexiblas"),
+        when: When::NotFrom("blis mkl atlas flexiblas openblas"),
         reason: "it has no atomics, and no global that guards data",
     },
     Entry {
@@ -119,17 +119,40 @@ fn fits(name: &str, path: &str) -> bool {
     }
 }
 
+fn is_dynamic(path: &str) -> bool {
+    path.ends_with(".so") || path.contains(".so.")
+}
+
+/// Which of these `makers` the file's real name or folder has.
+fn maker_of(path: &str, makers: &'static str) -> Option<&'static str> {
+    // An archive is known only by its [name](name_of_input).
+    let real = std::fs::canonicalize(path).unwrap_or_else(|_| path.into());
+    makers
+        .split(' ')
+        .find(|maker| real.iter().rev().take(2).any(|part| part.to_string_lossy().contains(maker)))
+}
+
+fn entry_of(path: &str) -> Option<&'static Entry> {
+    ENTRIES.iter().find(|entry| entry.names.split(' ').any(|name| fits(name, path)))
+}
+
+/// How a program's note names the linker's input at `path`: by its last part, after its maker if that matters.
+pub fn name_of_input(path: &str) -> String {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    match entry_of(path).map(|entry| entry.when) {
+        Some(When::NotFrom(makers)) if let Some(maker) = maker_of(path, makers) => format!("{maker}/{name}"),
+        _ => name.into(),
+    }
+}
+
 impl When {
     fn holds(self, path: &str, sharing: Sharing) -> bool {
         match self {
             _ if sharing == Sharing::Regions => true,
             Self::Always => true,
-            Self::Dynamic => path.ends_with(".so") || path.contains(".so."),
+            Self::Dynamic => is_dynamic(path),
             Self::NotFrom(makers) => {
-                // An archive is known only by its name.
-                let real = std::fs::canonicalize(path).unwrap_or_else(|_| path.into());
-                let mut last_parts = real.iter().rev().take(2).map(|part| part.to_string_lossy());
-                !last_parts.any(|part| makers.split(' ').any(|maker| part.contains(maker)))
+                maker_of(path, makers).is_none_or(|it| it == "openblas" && is_dynamic(path))
             }
             Self::MutexesPublish => sharing == Sharing::Everything { mutexes_publish: true },
             Self::InRanks => false,
@@ -139,7 +162,7 @@ impl When {
 
 /// Why the file at `path` is trusted, if it is.
 pub(crate) fn reason(path: &str, sharing: Sharing) -> Option<&'static str> {
-    let entry = ENTRIES.iter().find(|entry| entry.names.split(' ').any(|name| fits(name, path)))?;
+    let entry = entry_of(path)?;
     entry.when.holds(path, sharing).then_some(entry.reason)
 }
 

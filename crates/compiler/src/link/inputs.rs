@@ -94,7 +94,9 @@ impl<'a> Inputs<'a> {
             .members
             .iter()
             .filter(|(archive, taken)| all_members(archive, taken, |it| is_clean(it)) != Some(true));
-        let names = files.chain(archives.map(|(archive, _)| archive)).map(file_name);
+        let names = files
+            .chain(archives.map(|(archive, _)| archive))
+            .map(|it| lockclock_marking::name_of_input(&it.to_string_lossy()));
         // The notes of the objects of link-time optimisation do not reach the output.
         let noted = self.descriptors(note::OBJECT).into_iter().flat_map(|it| note::decode(&it));
         names

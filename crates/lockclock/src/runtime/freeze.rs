@@ -27,7 +27,9 @@ pub fn freeze(wait: impl FnOnce(Vec<Range<usize>>) -> Option<String>, await_othe
     });
     let Some(resumption) = resumption else { return };
     // The program's frames are among the stores, so until all are made the stack cannot be followed.
-    super::site::without_unwinding(|| resumption.logic.steps.iter().for_each(redo));
+    super::turns::keeping_holders(|| {
+        super::site::without_unwinding(|| resumption.logic.steps.iter().for_each(redo))
+    });
     await_others();
     with_driver(|driver| driver.resume(resumption));
 }

@@ -120,6 +120,13 @@ pub fn is_own(lock: LockId) -> bool {
     runtime().welcome.job.mode == Mode::Threads || holders(|it| it.locks.contains(&(lock, NUMBER.get())))
 }
 
+/// Runs `work`, which takes locks again that the threads believe they hold.
+pub(super) fn keeping_holders(work: impl FnOnce()) {
+    let locks = holders(|it| it.locks.clone());
+    work();
+    holders(|it| it.locks = locks);
+}
+
 /// Whether another of this worker's threads has the turn.
 pub fn is_another_threads_turn() -> bool {
     ![0, NUMBER.get()].contains(&TURN.load(SeqCst))
