@@ -1,0 +1,3 @@
+program answer
+    print *, 42
+end program
