@@ -355,3 +355,16 @@ fn threads_start_though_the_loaders_cache_has_grown() {
     sandbox.shell("head -c 3000000 /dev/zero >> cache; touch go.cue").finish().success();
     assert_eq!(job.finish().success(), "RIGHT 7 shots\n");
 }
+
+#[test]
+fn a_library_inherits_the_rpath_of_the_one_that_needs_it_whatever_the_loader_is_called() {
+    let sandbox = Sandbox::new();
+    let build = r#"mkdir private; ln -s /lib64/ld-linux-x86-64.so.2 ld.so
+        build() { echo "$1" | $CC -fPIC -xc - -Lprivate -L. "${@:2}"; }
+        build 'int kernel(void) { return 0; }' -shared -o private/libkernel.so
+        build 'int kernel(void); int core(void) { return kernel(); }' -shared -o private/libcore.so -lkernel
+        build 'int core(void); int solve(void) { return core(); }' -shared -o libsolver.so -lcore -Wl,--disable-new-dtags,-rpath,$PWD/private
+        build 'int solve(void); int main(void) { return solve(); }' -lsolver -Wl,-rpath,$PWD,-rpath-link,private,-dynamic-linker,$PWD/ld.so"#;
+    sandbox.shell(build).finish().success();
+    compare_in(&sandbox, "./a.out");
+}

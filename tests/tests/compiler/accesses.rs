@@ -112,7 +112,21 @@ fn a_fortran_file_is_unknown_if_gfortran_hides_a_volatile_access() {
 }
 
 #[test]
-fn so_it_is_if_another_file_has_declared_that_variable() {
+fn the_search_for_those_leaves_the_compilers_other_outputs_whole() {
+    if installed(&["gfortran"]) {
+        let project = Project::new(Family::Gcc);
+        project.write("tell.f90", "subroutine announce; end");
+        assert!(
+            project
+                .shell("lockclock fc -fstack-usage -c tell.f90; cat tell.su")
+                .success()
+                .contains("announce")
+        );
+    }
+}
+
+#[test]
+fn a_hidden_volatile_is_found_if_another_file_has_declared_it() {
     if !installed(&["gfortran"]) {
         return;
     }

@@ -9,9 +9,9 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::process::Stdio;
 
-/// Why the file that `compiler` has compiled cannot be marked. `statements` is its dump, from before they were optimised.
-pub fn obstacle(compiler: &Step, statements: &str) -> Option<String> {
-    let Some(symbols) = symbols(compiler) else {
+/// Why a file with these [`symbols`] cannot be marked. `statements` is its dump, from before they were optimised.
+pub fn obstacle(symbols: Option<String>, statements: &str) -> Option<String> {
+    let Some(symbols) = symbols else {
         return Some(
             "has variables that gfortran cannot list, so that a volatile one could be missed".into(),
         );
@@ -40,8 +40,9 @@ fn behind_pointer(body: &str) -> Option<&str> {
     Some(variable.strip_suffix(".data").unwrap_or(variable))
 }
 
-/// The front end's list of each procedure's symbols and code. That takes another run, for which a pipe is no source.
-fn symbols(compiler: &Step) -> Option<String> {
+/// The front end's list of each procedure's symbols and code. That takes another run, for which a pipe is no source. It
+/// must come first, since it empties the files that options such as `--coverage` ask for.
+pub fn symbols(compiler: &Step) -> Option<String> {
     compiler.arguments.first().filter(|source| Path::new(source).is_file())?;
     let lister = compiler.with_value("-o", "/dev/null").with(["-fsyntax-only", "-fdump-fortran-original"]);
     let listed = lister.output(Stdio::piped(), Stdio::null()).ok().filter(|it| it.status.success())?;

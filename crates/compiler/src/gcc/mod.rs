@@ -91,6 +91,7 @@ fn compile(step: &Step, input: Input) -> anyhow::Result<()> {
     let (late, late_option) = Dump::new(scratch.path(), "optimized-lineno");
     let (early, early_option) = Dump::new(scratch.path(), "ssa");
     let needs_early = atomic_volatile && (input == Input::Fortran || step.joined_value("-flto").is_some());
+    let symbols = (atomic_volatile && input == Input::Fortran).then(|| fortran::symbols(&step));
     step.with_value("-o", &listing)
         .with(["-dP".into(), late_option])
         .with(needs_early.then_some(early_option))
@@ -100,8 +101,7 @@ fn compile(step: &Step, input: Input) -> anyhow::Result<()> {
         return Ok(());
     }
     let (listing, early) = (text::read(&listing)?, early.read()?);
-    let obstacle =
-        if atomic_volatile && input == Input::Fortran { fortran::obstacle(&step, &early) } else { None };
+    let obstacle = symbols.and_then(|symbols| fortran::obstacle(symbols, &early));
     let mut assembly = listing::mark(&listing, &late.read()?, atomic_volatile, obstacle);
     let may_have_volatile = input == Input::Objects || dumps::volatile_accesses(&early).next().is_some();
     if atomic_volatile && may_have_volatile && listing.contains("\t.gnu.lto_") {

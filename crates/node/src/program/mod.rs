@@ -181,12 +181,13 @@ fn preload_linked(program: &Path, variables: &mut BTreeMap<OsString, OsString>) 
     let libraries = linked_libraries(program, &*variables)
         .map_err(|error| ProgramError::Unlisted(program.into(), error))?;
     // The loader must search for one that cannot be named here, and so for all that follow it.
-    let paths = libraries.into_iter().map_while(|library| match library {
+    let paths = Vec::from_iter(libraries.into_iter().map_while(|library| match library {
         Linked::Found(path) => {
-            Some(path.into_os_string()).filter(|it| !it.as_bytes().iter().any(|byte| b": $".contains(byte)))
+            Some(path).filter(|it| !it.as_os_str().as_bytes().iter().any(|byte| b": $".contains(byte)))
         }
         Linked::Missing(_) => None,
-    });
+    }));
+    let paths = paths[..linked::count_independent(program, &paths)].iter().map(|it| it.as_os_str());
     let list = variables.entry(PRELOAD_VARIABLE.into()).or_default();
     list.extend([LINKED_SEPARATOR.into(), Vec::from_iter(paths).join(OsStr::new(":"))]);
     Ok(())

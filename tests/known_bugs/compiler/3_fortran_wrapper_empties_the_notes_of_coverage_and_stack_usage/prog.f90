@@ -1,3 +1,0 @@
-program answer
-    print *, 42
-end program

@@ -1,0 +1,1 @@
+../../../programs/libraries/later_threads.c
