@@ -194,6 +194,34 @@ fn a_rank_that_exits_at_the_barrier_does_not_stand_in_for_a_living_one() {
 }
 
 #[test]
+fn no_signal_goes_to_a_thread_of_a_rank_that_has_ended() {
+    passes("leavers", "one_leaves_waiting_threads", 3, 3);
+}
+
+#[test]
+fn a_handler_that_ends_a_wait_by_quick_exit_or_exec_loses_no_store() {
+    for way in [1, 2] {
+        passes("lives", &format!("a_handler_exits_in_a_wait {way}"), 3, 2);
+    }
+}
+
+#[test]
+fn under_auto_an_unlock_passes_on_the_store_of_a_thread_that_has_never_faulted() {
+    let job = run("bystander", "", "--ranks 2 --consistency auto", MECHANISMS[0]);
+    assert!(job.success().starts_with("RIGHT"));
+}
+
+#[test]
+fn a_rust_ranks_handler_may_use_a_private_atomic_with_all_signals_blocked() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/handler_in_rust");
+    assert_eq!(
+        sandbox.run("run --ranks 2 -- ./handler_in_rust").success(),
+        "RIGHT flag and count\n".repeat(2)
+    );
+}
+
+#[test]
 fn a_rank_can_run_more_initialisers_than_sixteen_bits_count() {
     let options = "--nodes 1 --run-ahead --ranks 1";
     run("once", "one_word_serves_many_initialisers 65540", options, MECHANISMS[0]).success();

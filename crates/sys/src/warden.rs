@@ -292,7 +292,8 @@ pub enum Change {
     /// That nothing lies under the second name, which the first one's file is to have too.
     Link(Name, Name),
     /// The offset in a file that the program has inherited, and so shares with its warden.
-    InheritedOffset(RawFd),
+    /// A child has already moved it from this offset, if one is given.
+    InheritedOffset(RawFd, Option<u64>),
     /// The locks on an open file, by a call that fails if another has one.
     Lock(RawFd, FileLock),
     /// Whatever the program that it is about to start will do.

@@ -53,7 +53,8 @@ static void serve(void) {
 
 static void quit(int signal) {
     queue->last_word = 7;
-    _exit(write(1, "ok\n", 3) != 3);
+    if (size == 2) execl("/bin/echo", "echo", "ok", NULL);
+    (size ? quick_exit : _exit)(write(1, "ok\n", 3) != 3);
 }
 
 static void *wait_for_ever(void *unused) {

@@ -311,9 +311,9 @@ fn relayed(signal: c_int, action: sigaction) -> sigaction {
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
         let mut sa_mask = action.sa_mask;
-        // A system call that is trapped while this is blocked kills the process. gprof's handler blocks every signal.
+        // A fault, or a system call that is trapped, while its signal is blocked kills the process. gprof's handler blocks every signal.
         // SAFETY: the set is whole.
-        unsafe { libc::sigdelset(&mut sa_mask, libc::SIGSYS) };
+        FAULTS.iter().chain(&[libc::SIGSYS]).for_each(|&it| _ = unsafe { libc::sigdelset(&mut sa_mask, it) });
         sigaction { sa_sigaction: relay as Handler as usize, sa_flags, sa_mask, ..action }
     } else {
         action

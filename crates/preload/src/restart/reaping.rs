@@ -39,7 +39,11 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
         if is_last {
-            lockclock::runtime::privately(super::untouched::take_back);
+            lockclock::runtime::privately(|| {
+                for (file, offset) in super::untouched::take_back() {
+                    tell(&FromWorker::Change(Change::InheritedOffset(file, Some(offset))));
+                }
+            });
             tell(&FromWorker::Change(Change::Reaped));
         }
     }

@@ -1,9 +1,10 @@
 //! The inherited files that neither this process nor a child of its has used. A script leaves such descriptors open by the way, as with
-//! `exec 3>&1`, and goes on using them. So their offsets and lengths are not the job's, and going back leaves them alone.
+//! `exec 3>&1`, and goes on using them. So their offsets are not the job's, nor the lengths of those that cannot be read.
 
 use super::inherited::{self, Identity, compare, identity};
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;
+use lockclock_sys::ancestry::{has_children, line_of};
 use rustix::fs::{FileType, fstat, tell};
 use rustix::process::getpid;
 use std::collections::BTreeMap;
@@ -67,18 +68,33 @@ pub fn note_use(file: RawFd) {
     });
 }
 
-/// To be called before a child is started.
+/// To be called before a child is started. What the job's command prints to moves without any child's doing.
 pub fn lend() {
+    if !are_any() {
+        return;
+    }
+    let streams = line_of(getpid().as_raw_pid())
+        .skip(1)
+        .flat_map(|pid| [1, 2].map(|it| format!("/proc/{pid}/fd/{it}")));
+    let streams = Vec::from_iter(streams.flat_map(rustix::fs::stat).map(|it| identity(&it)));
     with_files(|files| {
-        files.iter_mut().for_each(|(&number, it)| it.lent_at = it.lent_at.or(tell(borrow(number)).ok()))
+        for (&number, file) in files.iter_mut().filter(|(_, it)| !streams.contains(&it.identity)) {
+            file.lent_at = file.lent_at.or(tell(borrow(number)).ok());
+        }
     });
 }
 
-/// To be called when a child has ended, and before a checkpoint. An offset that has moved meanwhile may be its doing.
-pub fn take_back() {
-    let has_children = lockclock_sys::ancestry::has_children();
+/// To be called when a child has ended, and before a checkpoint. Gives those that have moved meanwhile, which may be its doing, with
+/// their earlier offsets.
+pub fn take_back() -> Vec<(RawFd, u64)> {
+    let has_children = has_children();
     with_files(|files| {
-        files.retain(|&number, it| it.lent_at.is_none_or(|offset| tell(borrow(number)) == Ok(offset)));
+        let has_moved = |&number: &RawFd, it: &mut Untouched| {
+            it.lent_at.is_some_and(|offset| tell(borrow(number)) != Ok(offset))
+        };
+        let moved =
+            files.extract_if(.., has_moved).filter_map(|(number, it)| Some((number, it.lent_at?))).collect();
         files.values_mut().for_each(|it| it.lent_at = it.lent_at.filter(|_| has_children));
-    });
+        moved
+    })
 }

@@ -484,7 +484,7 @@ impl Driver {
             complaint: None,
             impatience: None,
         });
-        if census::are_several() {
+        if census::may_be_several() {
             self.worker.expect_bystanders();
         }
         self.worker.set_exempt(inside::is_store_exempt() && matches!(call, Call::Touch { .. }));

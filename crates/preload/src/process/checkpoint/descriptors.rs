@@ -159,7 +159,13 @@ impl Descriptors {
                 _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
                     proof: match kind.is_file() && is_mappings(number) {
                         true => Proof::of_mapped(borrow(number), &status),
-                        false if untouched::has(number) => Proof::Nothing,
+                        false
+                            if untouched::has(number)
+                                && fcntl_getfl(borrow(number))
+                                    .is_ok_and(|it| it & OFlags::RWMODE == OFlags::WRONLY) =>
+                        {
+                            Proof::Nothing
+                        }
                         false => Proof::of(number, &status, &path, &locks),
                     },
                     twin: any_twin,

@@ -126,6 +126,8 @@ impl Agent {
                         (oldest, Task::publish(Occasion::Spawn, used, Sequel::Ask(question)))
                     }
                     Question::Leave { .. } => {
+                        // Once it is known to have left, no signal may go to a thread of its that still waits.
+                        client.waiter.dequeue_all(worker, cx);
                         (None, Task::publish(Occasion::Other, used, Sequel::Ask(question)))
                     }
                     _ => (oldest, Task::Question(question)),

@@ -427,8 +427,8 @@ impl Recorder {
                 self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
             }
             Change::Reaped => self.note_childrens_inputs(worker, pid),
-            Change::InheritedOffset(file) => {
-                fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
+            Change::InheritedOffset(file, earlier) => {
+                fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it, earlier))
             }
             Change::Bytes(file, bytes) => fs::read_link(link(file)).iter().for_each(|path| {
                 self.save(path, bytes.clone());
@@ -466,11 +466,13 @@ impl Recorder {
         }
     }
 
-    fn save_offsets(&mut self, file: &fs::Metadata) {
+    fn save_offsets(&mut self, file: &fs::Metadata, earlier: Option<u64>) {
         if self.offsets.insert((file.dev(), file.ino())) {
             let own = passed_on()
                 .filter(|it| fstat(it).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.dev(), file.ino())));
-            self.records.extend(own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), tell(it).ok()?))));
+            self.records.extend(
+                own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), earlier.or(tell(it).ok())?))),
+            );
         }
     }
 

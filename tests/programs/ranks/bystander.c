@@ -1,5 +1,5 @@
 /* A helper thread of rank 0 stores a result with no lock held, while main counts a task under a mutex. main joins it, and announces the result under another mutex. */
-#include "common.h"
+#include "../../harness/common.h"
 
 static struct { pthread_mutex_t counting, announcing; int tasks, result; char gap[1 << 20]; int is_ready; } *shared;
 static sem_t may_store, has_stored;
@@ -14,10 +14,9 @@ static void *help(void *unused) {
 static void produce(void) {
     pthread_t helper = spawn(help, 0);
     LOCK(&shared->counting);
-    if (!control) shared->tasks++;
+    shared->tasks++;
     sem_post(&may_store);
     sem_wait(&has_stored);
-    if (control) shared->tasks++;
     UNLOCK(&shared->counting);
     join(helper);
     LOCK(&shared->announcing);
@@ -36,8 +35,7 @@ static void consume(void) {
     cue("seen");
 }
 
-int main(int argc, char **argv) {
-    control = IS_CONTROL;
+int main(void) {
     shared = lockclock_region("shared", sizeof *shared);
     NEED(shared->result == 0);
     lockclock_barrier();

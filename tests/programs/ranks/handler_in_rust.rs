@@ -1,4 +1,4 @@
-//! Ranks count in a region's atomic under a mutex. Their handler sets a private flag, and blocks all signals, but for the control.
+//! Ranks count in a region's atomic under a mutex. Their handler sets a private flag, and blocks all signals.
 use lockclock::{Mutex, barrier, shared};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
@@ -25,9 +25,7 @@ extern "C" fn handler(_: i32) {
 
 fn main() {
     let mut action = Action { handler, mask: [0; 16], rest: [0; 2] };
-    if !std::env::args().any(|it| it == "control") {
-        sigfillset(&mut action.mask);
-    }
+    sigfillset(&mut action.mask);
     FLAG.store(false, SeqCst);
     sigaction(SIGUSR1, &action, None);
     let (count, mutex) = (shared::<AtomicUsize>("count").unwrap(), shared::<Mutex<u8>>("mutex").unwrap());
