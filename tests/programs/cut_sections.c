@@ -1,7 +1,7 @@
 /* Ranks with an atomic or an initialiser within a section. Rank 1 prints its process's number where it is to be killed, and the others
  * then take its lock.
  *
- * cut_sections word|large|once within|beside|inner|waits|after|exits */
+ * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested */
 #include <errno.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -18,17 +18,22 @@ static int is(const char *word) { return !strcmp(words[1], word) || !strcmp(word
 static void lengthen(void) { list->size.length = 1; }
 
 static void hold(void) {
+    pthread_mutexattr_t robust;
+    pthread_mutexattr_init(&robust);
+    pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+    if (is("robust")) pthread_mutex_init(&list->lock, &robust), lockclock_barrier();
     if (is("inner")) pthread_mutex_lock(&list->other);
     pthread_mutex_lock(&list->lock);
     if (is("word")) __atomic_fetch_add(&list->size.length, 1, __ATOMIC_RELAXED);
     if (is("large")) __atomic_store(&list->size, &(struct large){.length = 1}, __ATOMIC_SEQ_CST);
     if (is("once")) pthread_once(&list->once, lengthen);
+    if (is("nested")) pthread_mutex_lock(&list->other);
     list->pick = 1;
     if (is("beside")) pthread_mutex_lock(&list->other), pthread_mutex_unlock(&list->other);
     if (is("inner") || is("after")) pthread_mutex_unlock(&list->lock);
     if (is("waits")) pthread_cond_timedwait(&list->never, &list->lock, &(struct timespec){0}), list->pick = 2;
     fclose(fopen("held", "w"));
-    if (is("exits")) exit(0);
+    if (is("exits") || is("robust") || is("nested")) exit(0);
     printf("%d\n", getpid());
     fflush(stdout);
     for (;;) pause();
@@ -40,13 +45,15 @@ int main(int argc, char **argv) {
     lockclock_handles_deaths();
     if (!is("resumed")) {
         if (lockclock_rank() == 1) hold();
+        if (is("robust")) lockclock_barrier();
         while (access("held", F_OK)) usleep(1000);
     }
-    if (is("exits")) {
+    if (is("exits") || is("nested")) {
         lockclock_barrier();
-        return pthread_mutex_trylock(&list->lock) != EBUSY;
+        dprintf(1, "found %ld %ld\n", list->size.length, list->pick);
+        return pthread_mutex_trylock(&list->lock) != EBUSY || (is("nested") && pthread_mutex_trylock(&list->other) != EBUSY);
     }
-    pthread_mutex_lock(&list->lock);
+    if (pthread_mutex_lock(&list->lock) == EOWNERDEAD && !pthread_mutex_consistent(&list->lock)) dprintf(1, "repaired\n");
     dprintf(1, "found %ld %ld\n", list->size.length, list->pick);
     pthread_mutex_unlock(&list->lock);
 }

@@ -156,7 +156,7 @@ cases! {
         unmapping_loses_nothing on 3, 2;
         an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part on 3, 7;
         an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out on 3, 2;
-        an_exit_discards_a_section_that_has_only_counted_so_far on 3, 2;
+        an_exit_saves_the_rest_of_a_section_that_has_counted on 3, 2;
     }
 }
 
@@ -220,8 +220,10 @@ fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
 #[test]
 fn an_exec_stops_the_job_only_if_part_of_an_open_section_is_saved() {
     assert_eq!(run("lives", "exec_in_a_section", "--ranks 2", MECHANISMS[0]).success(), "ok\nok\n");
-    let complaint = run("lives", "exec_in_a_section 1", "--ranks 2", MECHANISMS[0]).failure();
-    assert!(complaint.contains("called exec while it held a lock"), "{complaint}");
+    for case in ["exec_in_a_section 1", "exec_in_a_section 2"] {
+        let complaint = run("lives", case, "--ranks 2", MECHANISMS[0]).failure();
+        assert!(complaint.contains("called exec while it held a lock"), "{complaint}");
+    }
 }
 
 #[test]

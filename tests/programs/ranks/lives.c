@@ -207,7 +207,7 @@ static void an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out(v
     OK(pthread_rwlock_wrlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
 }
 
-static void an_exit_discards_a_section_that_has_only_counted_so_far(void) {
+static void an_exit_saves_the_rest_of_a_section_that_has_counted(void) {
     open_books();
     if (rank == 1) {
         OK(pthread_mutex_lock(&books->outer));
@@ -215,18 +215,18 @@ static void an_exit_discards_a_section_that_has_only_counted_so_far(void) {
         return;
     }
     BARRIER();
-    OK(pthread_mutex_lock(&books->outer));
-    EQUAL(books->debit, 0);
-    OK(pthread_mutex_unlock(&books->outer));
+    EQUAL(pthread_mutex_trylock(&books->outer), EBUSY);
+    EQUAL(books->debit, 5);
 }
 
-/* With a size the atomic saves the debit, and the job must stop. */
+/* With a size an atomic has saved the debit, or with 2 only its count, and the job must stop. */
 static void exec_in_a_section(void) {
     open_books();
     if (rank == 1) {
         OK(pthread_mutex_lock(&books->outer));
-        count_visit(), books->debit = 5;
         if (size) count_visit();
+        books->debit = 5;
+        if (size == 1) count_visit();
         execl("/bin/echo", "echo", "ok", NULL);
     }
     BARRIER();
@@ -239,5 +239,5 @@ MAIN(CASE(exec_in_a_section),
      CASE(an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked),
      CASE(an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part),
      CASE(an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out),
-     CASE(an_exit_discards_a_section_that_has_only_counted_so_far), CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
+     CASE(an_exit_saves_the_rest_of_a_section_that_has_counted), CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
      CASE(one_is_killed_in_a_section), CASE(unmapping_loses_nothing))

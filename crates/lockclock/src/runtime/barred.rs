@@ -1,17 +1,18 @@
 //! Locks that a rank has left in the middle of a section, after part of that had been saved.
 //!
-//! Where the job ends with any of its workers, an atomic, a post or a barrier saves the open sections so far. An exit cannot
-//! discard those whole, so nobody may be granted their locks: on one machine they would stay locked. Such a lock is *barred*.
+//! An atomic's change is saved at once. Where the job ends with any of its workers, a post or a barrier saves the open sections so far too. An exit
+//! cannot discard those whole, so it saves the rest, and nobody may be granted their locks: all as on one machine. Such a lock is *barred*.
 //!
 //! Why it is safe. The rank leaves a mark in the lock's first word, and has every node told that there are marks, before it
 //! gives the lock up. Only then does anybody look at that word. Whatever sets the lock up anew overwrites it.
 
 use super::fatal::fatal;
-use super::state::{on_private_stack, with_driver};
+use super::state::{on_private_stack, runtime, with_driver};
 use super::{calls, host};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::Mode;
 
 /// No lock of any kind begins with it otherwise.
 const MARK: u32 = 0xBA77_ED01;
@@ -62,18 +63,34 @@ pub fn refuse(LockId(Address(address)): LockId) -> ! {
     ))
 }
 
-/// The locks that an exit would have to bar now. In a job that outlives its workers, the node keeps them instead.
-pub(super) fn to_be() -> Vec<LockId> {
-    if super::welcome().job.outlives_workers() {
-        return Vec::new();
-    }
-    on_private_stack(|| with_driver(|driver| driver.worker().cut_sections().collect()))
+/// Whether this job's locks can be barred. Regions on disk must serve later jobs, so there the rank's node keeps its locks instead.
+pub(super) fn is_possible() -> bool {
+    let welcome = &runtime().welcome;
+    welcome.job.mode != Mode::Threads && !(welcome.job.outlives_workers() && welcome.run != 0)
 }
 
-/// Bars those, for the thread that is ending the rank. The others may never give up their turn, so it takes none.
+/// Whether an exit would have to bar any now.
+pub(super) fn is_due() -> bool {
+    is_possible()
+        && on_private_stack(|| with_driver(|driver| driver.worker().cut_sections().next().is_some()))
+}
+
+/// Saves the open sections so far and bars their locks, if that is due. It is for the thread that is ending the rank. The others may never
+/// give up their turn, so it takes none.
 pub(super) fn bar_open_sections() {
-    let locks = to_be();
+    if !is_due() {
+        return;
+    }
     let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");
+    // That finds the latest writes.
+    call(Call::PublishAroundSections);
+    let (cut, begun): (Vec<_>, Vec<_>) = on_private_stack(|| {
+        with_driver(|it| (it.worker().cut_sections().collect(), it.worker().begun_sections().collect()))
+    });
+    // An inner section that is still whole is to be discarded, unless the node would keep its lock too.
+    let is_outlived = runtime().welcome.job.outlives_workers();
+    let saves_rest = is_outlived || begun == cut;
+    let locks = if saves_rest { begun } else { cut };
     for &lock in &locks {
         // An inner section saves the mark alone. No object has this address, and no atomic's lock.
         let inner = LockId(Address(lock.0.0 + 2));
@@ -82,8 +99,10 @@ pub(super) fn bar_open_sections() {
         unsafe { mark(lock) };
         call(Call::UnlockOwn(inner));
     }
-    if !locks.is_empty() {
-        call(Call::PublishAroundSections);
-        call(Call::Ask(Question::Orphan));
+    let saved = locks.first().copied().filter(|_| saves_rest);
+    call(saved.map_or(Call::PublishAroundSections, Call::PublishSection));
+    call(Call::Ask(Question::Orphan));
+    if is_outlived {
+        locks.into_iter().rev().map(Call::UnlockOwn).for_each(call);
     }
 }

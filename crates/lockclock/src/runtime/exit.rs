@@ -100,7 +100,7 @@ static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn last_handler(_: *mut c_void, status: c_int) {
         if status & 0xFF == 0 {
             hand_in();
-            if is_worker() && !barred::to_be().is_empty() {
+            if is_worker() && barred::is_due() {
                 part(status);
             }
         }
@@ -133,7 +133,7 @@ fn hand_in() {
 /// The same before `exec`. That may fail, so no lock can be [barred] beforehand, and afterwards nobody is left to do it.
 pub(crate) fn before_exec() {
     hand_in();
-    if is_worker() && ON_END.get().is_none() && !barred::to_be().is_empty() {
+    if is_worker() && ON_END.get().is_none() && barred::is_due() {
         fatal(format_args!(
             "a rank called exec while it held a lock, and part of its section had been saved; unlock before the exec"
         ));

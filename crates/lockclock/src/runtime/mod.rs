@@ -90,7 +90,7 @@ pub use waiting::{before_waiting, never_wait_under, without_waiting};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Outcome};
-use lockclock_protocol::job::{Mode, SHARED_BASE, Welcome};
+use lockclock_protocol::job::{SHARED_BASE, Welcome};
 use lockclock_protocol::worker::Worker;
 use state::{runtime, with_driver};
 use std::ops::Range;
@@ -169,10 +169,7 @@ pub fn stored_since(asking: u64, range: Range<usize>) -> (Vec<lockclock_memory::
 
 /// Notes that a lock which is held has room for a [mark](barred). Tells whether any lock may have one.
 fn note_held(lock: LockId) -> bool {
-    let job = &runtime().welcome.job;
-    job.mode != Mode::Threads
-        && !job.outlives_workers()
-        && on_private_stack(|| with_driver(|driver| driver.note_programs_lock(lock)))
+    barred::is_possible() && on_private_stack(|| with_driver(|driver| driver.note_programs_lock(lock)))
 }
 
 /// Adds whole pages to the shared address space, in place of what is mapped there. They start absent.

@@ -1,11 +1,11 @@
-//! Atomics and initialisers within the program's sections, in a worker that its job outlives.
+//! Atomics and initialisers within the program's sections, in a rank or in a thread that its job outlives.
 //!
 //! Their writes may be half of a change that the section is to complete, and nothing tells such writes from others. But if they were held
 //! back until the unlock, those who use them could wait for a section that waits for them. So an atomic's change is saved at once, and an
 //! initialiser as soon as its thread may be waiting. The section is [cut](Call::Cut) first.
 
 use super::commons;
-use super::context::{Flag, ProcessWide, Solo, in_program, me};
+use super::context::{ACTIVE, Flag, ProcessWide, Solo, in_program, me};
 use super::layout::COMMONS;
 use super::stack;
 use lockclock::runtime;
@@ -32,9 +32,10 @@ static ALLOCATIONS: AtomicUsize = AtomicUsize::new(0);
 
 /// The innermost of the program's sections that the caller has begun before it took `inner`, if its death would discard that.
 fn section_around(inner: Option<LockId>) -> Option<LockId> {
-    if !runtime::welcome().job.outlives(me()) {
-        return None;
-    }
+    runtime::welcome().job.outlives(me()).then(|| any_section_around(inner)).flatten()
+}
+
+fn any_section_around(inner: Option<LockId>) -> Option<LockId> {
     let is_programs = |&lock: &LockId| {
         commons::is_programs(lock)
             && runtime::is_own(lock)
@@ -55,9 +56,10 @@ fn call(call: Call) {
     runtime::call(call).expect("the lock is held, and a publication is never refused");
 }
 
-/// To be called before a lock of the runtime's saves something that the program has written.
+/// To be called before a lock of the runtime's saves something that the program has written. A rank's exit discards its sections in any job.
 pub fn before_saving() {
-    section_around(None).map(Call::Cut).into_iter().for_each(call);
+    let section = if ACTIVE.get() { section_around(None) } else { any_section_around(None) };
+    section.map(Call::Cut).into_iter().for_each(call);
 }
 
 /// To be told of each block that the heap deals.

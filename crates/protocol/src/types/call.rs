@@ -86,8 +86,8 @@ pub enum Call {
     PublishSection(LockId),
     /// Leaves what has been written under this lock to the sections around it, so that its own unlock saves nothing.
     LeaveToOuter(LockId),
-    /// For a worker that its job outlives: part of this lock's section is about to be saved, by an inner lock that is not the
-    /// program's. Until an unlock has saved the rest, nobody else is granted the worker's locks, and its death ends the job.
+    /// Part of this lock's section is about to be saved, by an inner lock that is not the program's. If the job outlives the
+    /// worker, then until an unlock has saved the rest, nobody else is granted the worker's locks, and its death ends the job.
     Cut(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.

@@ -60,21 +60,20 @@ impl Worker {
     }
 
     pub(super) fn plan_cut(&mut self, lock: LockId) {
+        if !self.is_outlived {
+            let around = self.writes.sections.iter_mut().rev().skip_while(|it| it.lock != lock);
+            return around.for_each(|it| it.is_cut = true);
+        }
         if self.cut_sections().next().is_none() {
             self.steps.push_back(Step::Ask(Question::HasCutSection(true)));
         }
-        let section = self.writes.section(lock).expect("the lock is held");
-        (section.is_programs, section.is_cut) = (true, true);
+        self.writes.section(lock).expect("the lock is held").is_cut = true;
     }
 
     /// Follows the release of an unlock, which would have saved all that was written in its section and those within it anyway.
     pub(super) fn plan_end_of_cuts(&mut self, lock: LockId) {
         if self.is_outlived && self.cut_sections().next().is_some() {
-            self.writes
-                .sections
-                .iter_mut()
-                .skip_while(|it| it.lock != lock)
-                .for_each(|it| (it.is_programs, it.is_cut) = (false, false));
+            self.writes.sections.iter_mut().skip_while(|it| it.lock != lock).for_each(|it| it.is_cut = false);
             if self.cut_sections().next().is_none() {
                 self.steps.push_back(Step::Ask(Question::HasCutSection(false)));
             }

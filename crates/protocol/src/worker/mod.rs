@@ -304,7 +304,20 @@ impl Worker {
 
     /// Those of these locks whose sections have had some of the program's stores saved so far.
     pub fn cut_sections(&self) -> impl Iterator<Item = LockId> {
-        self.writes.sections.iter().filter(|it| it.is_programs && it.is_cut).map(|it| it.lock)
+        self.writes
+            .sections
+            .iter()
+            .filter(|it| it.is_cut && (it.is_programs || self.is_outlived))
+            .map(|it| it.lock)
+    }
+
+    /// Those of the program's locks whose sections would be cut if all were saved so far, outermost first.
+    pub fn begun_sections(&self) -> impl Iterator<Item = LockId> {
+        self.writes
+            .sections
+            .iter()
+            .filter(|it| it.is_programs && (it.is_cut || it.has_written))
+            .map(|it| it.lock)
     }
 
     /// The bytes of a page that its open sections had written at its last lock call, and that no release has saved.
@@ -494,7 +507,7 @@ impl Worker {
             Ending::Unlock if self.writes.section(lock).is_some_and(|it| it.has_written) => Promise::Written,
             Ending::Unlock => Promise::IfChanged,
         };
-        if keep {
+        if keep && !self.is_outlived {
             self.writes.note_cut(lock);
         }
         let (changes, opened) = self.writes.take_section(lock);
