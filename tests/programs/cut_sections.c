@@ -1,7 +1,7 @@
 /* Ranks with an atomic or an initialiser within a section. Rank 1 prints its process's number where it is to be killed, and the others
  * then take its lock.
  *
- * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested */
+ * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|added|stored */
 #include <errno.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -34,6 +34,7 @@ static void hold(void) {
     if (is("waits")) pthread_cond_timedwait(&list->never, &list->lock, &(struct timespec){0}), list->pick = 2;
     fclose(fopen("held", "w"));
     if (is("exits") || is("robust") || is("nested")) exit(0);
+    while ((is("added") || is("stored")) && access("changed", F_OK)) usleep(1000);
     printf("%d\n", getpid());
     fflush(stdout);
     for (;;) pause();
@@ -47,6 +48,11 @@ int main(int argc, char **argv) {
         if (lockclock_rank() == 1) hold();
         if (is("robust")) lockclock_barrier();
         while (access("held", F_OK)) usleep(1000);
+    }
+    if (lockclock_rank() == 0 && (is("added") || is("stored"))) {
+        if (is("added")) __atomic_fetch_add(&list->size.length, 1, __ATOMIC_RELAXED);
+        else __atomic_store_n(&list->size.length, 1, __ATOMIC_RELAXED);
+        fclose(fopen("changed", "w"));
     }
     if (is("exits") || is("nested")) {
         lockclock_barrier();

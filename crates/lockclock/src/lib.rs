@@ -17,6 +17,8 @@ mod condvar;
 mod heap;
 #[doc(hidden)]
 pub mod interpose;
+#[doc(hidden)]
+pub mod ledger;
 mod marked;
 mod mutex;
 mod panics;

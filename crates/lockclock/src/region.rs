@@ -43,6 +43,7 @@ pub fn mark_scratch<T>(memory: *const [T]) {
 
 fn address(question: Question) -> Result<NonNull<u8>, Error> {
     let answer = runtime::call(Call::Ask(question))?;
+    crate::ledger::settle();
     crate::interpose::guard_locks();
     crate::panics::count();
     match answer {

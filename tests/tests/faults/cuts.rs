@@ -74,14 +74,34 @@ fn its_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
     }
 }
 
-#[test]
-fn a_job_that_resumes_finds_nothing_of_such_a_section() {
+#[track_caller]
+fn assert_resumed_job_finds(story: &str, found: &str) {
     let options = "run --nodes 3 --data data --failure-timeout 1h";
-    let (sandbox, job) = start(options, "once within");
+    let (sandbox, job) = start(options, story);
     holder(&job);
     sandbox.black_out(job);
     let resumed = sandbox.run(&format!("{options} --resume --ranks 3 -- ./cut_sections once resumed"));
-    assert_eq!(resumed.success(), "found 0 0\n".repeat(3));
+    assert_eq!(resumed.success(), format!("found {found}\n").repeat(3), "{story}");
+}
+
+#[test]
+fn a_job_that_resumes_finds_nothing_of_such_a_section() {
+    for story in ["once within", "word within", "large within", "word beside"] {
+        assert_resumed_job_finds(story, "0 0");
+    }
+}
+
+#[test]
+fn it_finds_the_changes_whose_sections_were_saved_or_that_were_in_none() {
+    for (story, found) in [
+        ("word after", "1 1"),
+        ("word inner", "1 1"),
+        ("word waits", "1 1"),
+        ("word added", "2 0"),
+        ("word stored", "1 0"),
+    ] {
+        assert_resumed_job_finds(story, found);
+    }
 }
 
 /// Asserts that each look found just the sections that had come to their unlocks. Gives how many workers died, and whether one did so

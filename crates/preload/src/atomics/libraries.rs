@@ -42,7 +42,7 @@ fn atomically<T>(object: *mut u8, size: usize, others: [*const u8; 2], work: imp
         result = with_word(object.addr(), work);
         publish();
     } else if is_in_region(object) {
-        result = ranks::atomically(
+        result = ranks::change(
             &[object.cast_const(), others[0], others[1]].map(|it| it.addr()..it.addr() + size),
             work,
         );
@@ -185,6 +185,9 @@ with_site!("__atomic_compare_exchange", "r9", |size: usize, object: *mut u8, exp
 interposers! {
     fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8) => match as_word(object, size) {
         Some(word) => put(result, size, operations::load(word)),
+        None if is_in_region(object) => giving(result, size, |result| {
+            ranks::atomically(std::slice::from_ref(&(object.addr()..object.addr() + size)), || object.copy_to(result, size))
+        }),
         None => giving(result, size, |result| atomically(object, size, [null(); 2], || object.copy_to(result, size))),
     };
     /// The constructors of a `std::_Sp_locker`, for one pointer and for two, and its destructor.

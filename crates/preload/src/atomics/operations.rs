@@ -109,7 +109,13 @@ fn fence_locally(order: Order) {
 
 #[inline(never)]
 fn update_in_rank(word: Word, change: impl Fn(u128) -> Option<u128> + Copy) -> u128 {
+    let stands = |&old: &u128| {
+        change(old).is_none()
+            || !ranks::is_in_doubt(word)
+            || ranks::change(&[word.range()], || word.load()) == old
+    };
     without_change(word, &change, synchronisation::publish)
+        .filter(stands)
         .unwrap_or_else(|| ranks::update(word, || word.update(change)))
 }
 

@@ -11,7 +11,7 @@ use crate::base::signal_set::Signals;
 use crate::base::{actions, cuts, layout, signals, stop};
 use crate::synchronisation::insist;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
-use lockclock::runtime;
+use lockclock::{ledger, runtime};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
@@ -171,7 +171,25 @@ pub(super) fn load(word: Word) -> u128 {
 /// Has `work` make an update of a word.
 pub(super) fn update<T>(word: Word, work: impl FnOnce() -> T) -> T {
     cuts::before_saving();
-    atomically(&[word.range()], work)
+    change(&[word.range()], work)
+}
+
+/// Whether a store must be [made](change) though the word has its value already: a job that resumes this one might take that back.
+pub(super) fn is_in_doubt(word: Word) -> bool {
+    ledger::open().is_some_and(|ledger| ledger.is_in_doubt(&word.range()))
+}
+
+/// As [`atomically`], where `work` may store to the first operand.
+pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
+    let Some(ledger) = ledger::open() else { return atomically(operands, work) };
+    runtime::holding_handlers(|| {
+        let section = cuts::section_around(None);
+        // SAFETY: the operand is in a region, and this runs under `ALL_WORDS`.
+        let (result, write_receipts) =
+            atomically(operands, || unsafe { ledger.note(operands[0].clone(), section, work) });
+        write_receipts();
+        result
+    })
 }
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.

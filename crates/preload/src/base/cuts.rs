@@ -31,7 +31,7 @@ static NEW_BLOCKS: [[AtomicUsize; 2]; 256] = [const { [const { AtomicUsize::new(
 static ALLOCATIONS: AtomicUsize = AtomicUsize::new(0);
 
 /// The innermost of the program's sections that the caller has begun before it took `inner`, if its death would discard that.
-fn section_around(inner: Option<LockId>) -> Option<LockId> {
+pub fn section_around(inner: Option<LockId>) -> Option<LockId> {
     runtime::welcome().job.outlives(me()).then(|| any_section_around(inner)).flatten()
 }
 
