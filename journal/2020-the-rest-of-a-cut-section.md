@@ -23,3 +23,5 @@ Two cases still discard the rest.
 The ledger is a region, so the disk's format is the same. An entry is saved in one release with its change, and its receipt in one release with the section. The first rank of a later job to ask for a region takes back what has no receipt.
 
 Another rank may have loaded the value and saved what followed from it. That is not taken back. Nor is a change on top of which a later one stands: the section's lock does not guard such a word.
+
+Four ranks that each made 150 sections of three atomics took 4.8 and 5.8 s, against 5.1 and 5.6 s before, on a loaded machine. Killed at random and resumed 40 times, their lists were always whole. Without the ledger the first kill broke one.
