@@ -25,6 +25,7 @@ pub mod sendings;
 pub mod shortage;
 pub mod snapshot;
 mod source;
+pub mod standing;
 pub mod trace;
 pub mod version;
 mod workers;

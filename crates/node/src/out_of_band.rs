@@ -38,6 +38,10 @@ pub enum OutOfBand {
     ScriptsNoted,
     /// My launcher has had a signal, at this time by my clock.
     Signalled(Claim, Time),
+    /// I form no job until you say that your command has none of these.
+    Outgrown(crate::standing::Outgrown),
+    /// It has none.
+    InStep,
 }
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.

@@ -3,6 +3,7 @@
 use crate::emulation::EmulatedNetwork;
 use crate::program::Earlier;
 use crate::seal::JobKey;
+use crate::standing::Standing;
 use lockclock_marking::policy::Policy;
 use lockclock_protocol::job::Job;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ pub struct Plan {
     pub key: JobKey,
     /// A hash of what tells this job from another with the same key.
     pub identity: [u8; 32],
+    /// How far this machine's loop of like commands has come.
+    pub standing: Standing,
     /// Where each slot listens.
     pub addresses: Vec<SocketAddr>,
     /// The largest IP packet to send, if the routes are not to be trusted.

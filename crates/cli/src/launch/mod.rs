@@ -4,6 +4,7 @@
 //! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`,
 //! and perhaps a `profile` and a `trace`.
 
+mod circumstances;
 pub mod cluster;
 mod ends;
 mod event;
@@ -16,6 +17,7 @@ mod pipeline;
 mod ports;
 pub mod preflight;
 mod profile;
+mod record;
 mod rejoining;
 mod report;
 pub mod restart;
@@ -56,6 +58,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     logging::start("launcher".into())?;
     let file = ReportFile::prepare(options)?;
     launch(options, program, file.clone()).inspect_err(|error| {
+        record::note_failure();
         let ending =
             Ending { status: terminal::status_for(error).into(), reason: Some(format!("{error:#}")) };
         let outcome = Outcome { ending, picture: None, has_left: false };
@@ -68,7 +71,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         Some(step) if step.is_first_task => Turn::take(&step, &Setting::name_of(options, program)?),
         _ => Turn::default(),
     };
-    let setting = Setting::new(options, Cluster::find(options)?, program)?.with_turn(turn.number);
+    let mut setting = Setting::new(options, Cluster::find(options)?, program)?.with_turn(turn.number);
     info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
         Role::Emulating => drop(find_program(&program[0])?),
@@ -97,10 +100,9 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     if turn.is_early {
         await_predecessor(&setting)?;
     }
-    let record = match setting.cluster.role {
-        Role::Member(machine) => rejoining::Record::take(&setting, machine)?,
-        _ => None,
-    };
+    if let Role::Member(machine) = setting.cluster.role {
+        setting.standing = rejoining::await_turn(&setting, machine)?;
+    }
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let mut outcome = if setting.checkpoints.is_some() {
         restart::run(setting, &report)
@@ -110,7 +112,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     nodes::console::admit_loss(&mut outcome.ending);
     if !outcome.has_left {
         turn.end();
-        record.into_iter().for_each(rejoining::Record::end);
+        record::end();
     }
     stdin::leave_rest()
         .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));

@@ -80,7 +80,7 @@ impl PipedFile {
 }
 
 /// The name and length of a file that a process in /proc has open for writing, and whether that is for appending.
-pub fn written_file(process: impl Display, number: u8) -> Option<((OsString, u64), bool)> {
+pub fn written_file(process: impl Display, number: impl Display) -> Option<((OsString, u64), bool)> {
     let link = format!("/proc/{process}/fd/{number}");
     let file = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
     let details = fs::read_to_string(format!("/proc/{process}/fdinfo/{number}")).ok()?;

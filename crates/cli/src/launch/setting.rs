@@ -11,6 +11,7 @@ use lockclock_node::emulation::EmulatedNetwork;
 use lockclock_node::plan::{Data, Plan};
 use lockclock_node::program::Earlier;
 use lockclock_node::seal::{JobKey, fingerprint, random};
+use lockclock_node::standing::Standing;
 use lockclock_protocol::job::{Job, Mode};
 use lockclock_protocol::restart::Incarnation;
 use lockclock_protocol::{Slot, WorkerId};
@@ -51,6 +52,7 @@ pub struct Setting {
     pub is_remote: bool,
     /// In a job that restarts: where the command's own streams lead.
     pub ends: Ends,
+    pub standing: Standing,
     /// What workers get, if not this process's own.
     pub environment: Option<Vec<(OsString, OsString)>>,
     /// In a job that restarts: which incarnation this is, and where its nodes listen.
@@ -122,6 +124,7 @@ impl Setting {
             tags_output: options.tag_output,
             is_remote: matches!(cluster.role, Role::Head | Role::Task(_)),
             ends: Ends::default(),
+            standing: Standing::default(),
             environment: None,
             incarnation: None,
             earlier: Earlier::default(),
@@ -184,6 +187,7 @@ impl Setting {
                 Some((_, addresses)) => addresses.clone(),
                 None => self.cluster.addresses(self.job.nodes_per_host, port)?,
             },
+            standing: if incarnation.is_none() { self.standing.clone() } else { Standing::default() },
             mtu: self.mtu,
             link: self.link.clone(),
             bind: self.bind,

@@ -95,6 +95,8 @@ pub struct Daemon<'a> {
     chores: Chores,
     /// Nodes that have lost their launcher, and count as cut off.
     shunned: BTreeSet<Slot>,
+    /// Nodes whose commands may be a turn behind this one's. It takes no part in forming the job while there are any.
+    doubted: BTreeSet<Slot>,
 }
 
 impl<'a> Daemon<'a> {
@@ -119,6 +121,10 @@ impl<'a> Daemon<'a> {
             slot,
             profiler: plan.profile.then(|| Profiler::new(slot, &plan, boot)),
             last_update: None,
+            doubted: (0..plan.job.slots())
+                .map(Slot)
+                .filter(|&it| it != slot && !plan.standing.outgrown.is_empty())
+                .collect(),
             gauge: Gauge::of_node(&plan, &image_path),
             plan,
             node,
@@ -319,6 +325,7 @@ impl<'a> Daemon<'a> {
         let mut out_of_band_packets = Vec::new();
         self.network.receive(|lane, from, bytes, now| match lane {
             _ if self.shunned.contains(&from) => {}
+            Lane::Link if !self.doubted.is_empty() => {}
             Lane::Link => {
                 self.workers.count_bytes(0, bytes.len());
                 self.node.handle_packet(from, bytes, now);
@@ -396,6 +403,10 @@ impl<'a> Daemon<'a> {
     /// Gives an event that has waited for the packets to leave.
     fn send_packets(&mut self, now: Time) -> Option<Event> {
         while let Some(transmit) = self.node.poll_transmit(now) {
+            if !self.doubted.is_empty() {
+                self.ask_doubted();
+                continue;
+            }
             self.workers.count_bytes(transmit.bytes.len(), 0);
             self.network.send(transmit.to, Lane::Link, transmit.bytes, now);
         }

@@ -64,6 +64,17 @@ impl Daemon<'_> {
             }
             OutOfBand::Tell(..) => {}
             OutOfBand::Profile(update) => self.launcher.tell(Notice::Profile(update)),
+            OutOfBand::Outgrown(theirs) => {
+                match self.plan.standing.is_behind(self.plan.job.machine_of(from).0, &theirs) {
+                    None => self.send_out_of_band(from, &OutOfBand::InStep),
+                    // It tells nobody, since the others may have begun the next job by now.
+                    Some(why) if self.phase == Phase::Running && self.node.view().is_none() => {
+                        self.leave(format!("gave up: {why}"))
+                    }
+                    Some(_) => {}
+                }
+            }
+            OutOfBand::InStep => _ = self.doubted.remove(&from),
             // A node that has been dropped, or cannot get back in, has no say over a running job.
             OutOfBand::Stop(sender, ending) => {
                 if self.node.view().is_none_or(|view| sender.is_some_and(|sender| view.has(sender))) {
@@ -83,6 +94,12 @@ impl Daemon<'_> {
             OutOfBand::ScriptsNoted => self.scripts.handle_answer(from),
             OutOfBand::Signalled(claim, name) => self.sendings.handle_others(from, claim, name, now()),
         }
+    }
+
+    /// This takes the place of each request to join, and so is repeated as those are.
+    pub(super) fn ask_doubted(&mut self) {
+        let question = OutOfBand::Outgrown(self.plan.standing.outgrown.clone());
+        self.doubted.clone().into_iter().for_each(|other| self.send_out_of_band(other, &question));
     }
 
     /// Tells the other machines of the launcher's signals, and the launcher of those that are for the whole job.

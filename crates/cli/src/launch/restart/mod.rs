@@ -91,6 +91,7 @@ pub fn overhear(mut setting: Setting, machine: u16) -> anyhow::Result<std::io::R
     setting.fix_port()?;
     let (sender, beats) = mpsc::channel();
     let listening = Network::of(&setting, machine)?.listen(machine, move |messages| {
+        let mut messages = messages.filter(|it| !matches!(it, Message::Standing(..)));
         while let Some(Message::Beat(beat)) = messages.next()
             && sender.send(beat.incarnation().is_some()).is_ok()
         {}

@@ -10,6 +10,7 @@ use lockclock_node::emulation::Interface;
 use lockclock_node::net::listening_address;
 use lockclock_node::seal::{JobKey, SealedStream, fingerprint};
 use lockclock_node::sendings::Claim;
+use lockclock_node::standing::Standing;
 use lockclock_node::version::Version;
 use lockclock_protocol::Time;
 use lockclock_protocol::restart::{Beat, Note};
@@ -42,6 +43,8 @@ pub enum Message {
     Signalled(u16, Claim, Time),
     /// To a spare: a checkpoint has what the program made of the oldest such signal.
     SignalSaved(i32),
+    /// That of this machine's command. It comes before a connection's first beat.
+    Standing(u16, Standing),
 }
 
 /// All that is needed to reach another warden of the job.
@@ -51,6 +54,8 @@ pub struct Network {
     pub key: JobKey,
     pub identity: [u8; 32],
     pub timeout: Duration,
+    /// With `--host-index`: this machine, and how far its loop has come.
+    standing: Option<Arc<Message>>,
     /// With `--link`.
     pub link: Option<Interface>,
     /// With `--mtu`.
@@ -103,6 +108,9 @@ impl Network {
             addresses: setting.wardens_addresses()?,
             identity: fingerprint(format!("{:?} {}", plan.identity, Version::own()).as_bytes()),
             key: plan.key,
+            standing: Some(plan.standing)
+                .filter(|it| !it.given.is_empty())
+                .map(|it| Arc::new(Message::Standing(machine, it))),
             timeout: setting.job.failure_timeout,
             link: plan
                 .link
@@ -179,7 +187,8 @@ impl Network {
                     let tried = network.connect(machine, network.timeout / 4);
                     let error = tried.as_ref().err().map(io::Error::kind);
                     is_refused.store(error == Some(io::ErrorKind::ConnectionRefused), Relaxed);
-                    tried.ok()
+                    let mut stream = tried.ok()?;
+                    network.standing.iter().try_for_each(|it| stream.send(&**it)).ok().map(|()| stream)
                 });
                 if stream.is_none() {
                     beats.try_iter().for_each(drop);

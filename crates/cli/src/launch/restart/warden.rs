@@ -22,6 +22,7 @@ use crate::threads;
 use anyhow::Context;
 use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
+use lockclock_node::standing::Standing;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::{Beat, Driver, Entry, Note, Peer, Termination, beat_gap};
@@ -72,6 +73,7 @@ pub fn run(
             break ending;
         }
         let term = warden.term().expect("there is a new one");
+        crate::launch::record::note_formed();
         if served.is_none() && streams == Streams::Own && term.incarnation.founder == warden.me {
             input::keep_own(&warden);
         } else if served.is_none() && matches!(warden.setting.cluster.role, Role::Task(_)) {
@@ -318,10 +320,26 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
                 _ = term.with(|state| term.take(state, *from, *note))
             }
             (Message::Note(_), None) => return,
+            (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, &theirs) => return,
+            (Message::Standing(..), _) => {}
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
             (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
     }
+}
+
+/// Whether this command and that of `machine` may be of one job. The one that is behind gives up.
+fn is_in_step(warden: &Warden, machine: u16, theirs: &Standing) -> bool {
+    let own = &warden.setting.standing;
+    let Some(why) = own.is_behind(machine, &theirs.outgrown) else {
+        return theirs.is_behind(warden.me.machine, &own.outgrown).is_none();
+    };
+    warden.with(|state| {
+        if state.logic.agreement.current().is_none() {
+            state.logic.agreement.give_up(Ending::failed(why));
+        }
+    });
+    false
 }
 
 /// A warden whose disk hangs would keep every checkpoint waiting. It falls silent, so that the job goes on without it.

@@ -409,7 +409,8 @@ impl<'a> Supervisor<'a> {
             Notice::ScriptFailedElsewhere(worker, exit) => self.note_script_failure(worker, exit),
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Signalled(signal) => self.pass_on(signal),
-            Notice::Joined | Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
+            Notice::Joined => super::record::note_formed(),
+            Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }

@@ -1,4 +1,4 @@
-/* Each rank waits while ../hold exists, and then adds the number in ./shot to a total, which rank 0 prints. */
+/* Each rank waits while ../hold exists, and then adds the number in ./RANK to a total, which rank 0 prints. */
 #include <pthread.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -11,7 +11,9 @@ int main(void) {
     lockclock_barrier();
     fprintf(stderr, "ready under %d\n", getppid());
     while (!access("../hold", F_OK)) usleep(20000);
-    if (fscanf(fopen("shot", "r"), "%d", &shot) != 1) return 3;
+    char name[16];
+    snprintf(name, sizeof name, "%d", lockclock_rank());
+    if (fscanf(fopen(name, "r"), "%d", &shot) != 1) return 3;
     pthread_mutex_lock(&shared->lock);
     shared->total += shot;
     pthread_mutex_unlock(&shared->lock);
