@@ -143,6 +143,41 @@ fn two_builds_do_not_form_a_job_and_every_machine_names_both() {
 }
 
 #[test]
+fn a_job_that_restarts_names_all_three_too() {
+    let sandbox = furnished();
+    another_build(&sandbox);
+    sandbox.write_key("wrong", [7; 32]);
+    let usual = "lockclock run --key-file key";
+    let mistakes = [
+        ("lockclock run --key-file wrong", "wrong key"),
+        ("lockclock run --key-file key --memory 8G", "different options"),
+        ("other run --key-file key", "different builds"),
+    ];
+    let jobs = mistakes.map(|(odd, words)| {
+        let rest = format!("{HOSTS} --port {} --on-failure restart -- true", free_ports());
+        let start =
+            |(index, command)| sandbox.shell(&format!("exec ./{command} --host-index {index} {rest}"));
+        [(0, usual), (1, usual), (2, odd)].map(start).map(|job| (job, words))
+    });
+    for (job, words) in jobs.as_flattened() {
+        job.eventually(words, || {
+            job.stderr().lines().any(|it| it.contains(words) && it.contains("127.0.0.3")).then_some(())
+        });
+    }
+}
+
+#[test]
+fn and_a_program_that_is_missing() {
+    let (sandbox, port) = (furnished(), free_ports());
+    for _ in 0..5 {
+        let start = |index| machine(&sandbox, port, index, "--key-file key --on-failure restart -- ./absent");
+        for finished in [0, 1, 2].map(start).map(Running::finish) {
+            assert_one_message(finished, &["cannot find the program"]);
+        }
+    }
+}
+
+#[test]
 fn a_machine_that_is_late_is_waited_for_and_named() {
     let (sandbox, port) = (furnished(), free_ports());
     let start = |index| machine(&sandbox, port, index, "--key-file key --ranks 3 -- ./counter 10");
@@ -174,6 +209,21 @@ fn a_machine_that_cannot_rejoin_yet_waits_and_harms_nothing() {
     let again = start(2);
     again.eventually("the remark", || again.stderr().contains("waiting to rejoin").then_some(()));
     assert_eq!(first.stderr(), "");
+}
+
+#[test]
+fn one_that_is_still_waiting_when_the_job_ends_says_so() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let start =
+        |index| machine(&sandbox, port, index, "--key-file key --ranks 1 --failure-timeout 1h -- sleep 1000");
+    let [first, second, third] = [0, 1, 2].map(start);
+    signal(node_pid(&await_workers(&sandbox, 1), 1), Signal::STOP);
+    signal(third.pid(), Signal::KILL);
+    third.finish();
+    let again = start(2);
+    again.eventually("the remark", || again.stderr().contains("waiting to rejoin").then_some(()));
+    [&first, &second].iter().for_each(|job| signal(job.pid(), Signal::KILL));
+    assert!(again.finish().failure().contains("the job has ended before this machine could rejoin it"));
 }
 
 #[test]

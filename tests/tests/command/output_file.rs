@@ -119,6 +119,25 @@ fn the_file_is_that_of_one_run_though_mains_node_dies() {
     assert_outlives_mains_node(&sandbox, start_resting(&sandbox, "", "header", 9_000_016));
 }
 
+/// Those come at once, and so lie between the pieces of the output.
+#[test]
+fn though_the_file_takes_the_errors_too() {
+    for (way, length) in [("header", 9_000_016), ("shorter", 20_000)] {
+        let sandbox = with_filter();
+        sandbox.shell(&format!("./filter {way} > native; touch hold")).finish().success();
+        let options = format!("{RESTART} --checkpoint-every 200ms --name {}", sandbox.job_name());
+        let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./filter {way} > out 2>&1"));
+        let out = || fs::read_to_string(sandbox.path("out")).unwrap_or_default();
+        eventually("a checkpoint", || (out().len() >= length).then_some(()));
+        signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
+        eventually("a restart", || out().contains("going back to checkpoint").then_some(()));
+        fs::remove_file(sandbox.path("hold")).unwrap();
+        job.finish().success();
+        let compare = "grep -q ready out; grep -q 'going back' out; sed -zE 's/(ready|lockclock: [^\\n]*)\\n//g' out | cmp native";
+        sandbox.shell(compare).finish().success();
+    }
+}
+
 #[test]
 fn though_it_had_gaps_at_the_checkpoint() {
     let sandbox = with_filter();

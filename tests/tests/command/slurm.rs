@@ -50,6 +50,29 @@ fn a_step_needs_no_option_and_survives_a_machine() {
 }
 
 #[test]
+fn srun_succeeds_though_a_machine_was_paused_until_the_job_had_ended() {
+    let Some(site) = Site::new() else { return };
+    let sandbox = &site.sandbox;
+    let options = format!(
+        "--ranks 4 --workers-per-node 1 --on-failure continue --failure-timeout 3s --name {}",
+        sandbox.job_name()
+    );
+    let job = site.run(&format!("srun -N4 --no-kill ./lockclock run {options} -- ./counter stop"));
+    let status = await_workers(sandbox, 4);
+    let nodes = [0, 1, 2, 3].map(|slot| node_pid(&status, slot));
+    let commands = nodes.map(parent);
+    signal(nodes[3], Signal::STOP);
+    job.eventually("the drop", || job.stderr().contains("was dropped").then_some(()));
+    stop(sandbox);
+    eventually("the job's end", || {
+        commands[..3].iter().all(|&it| !lockclock_tests::is_alive(it)).then_some(())
+    });
+    // If it woke, it would wait for the others for half a minute, and then leave likewise.
+    signal(nodes[3], Signal::KILL);
+    assert!(job.finish().success().contains("total"));
+}
+
+#[test]
 fn a_job_that_restarts_outlives_the_first_machine_and_takes_a_last_checkpoint_when_cancelled() {
     let Some(site) = Site::new() else { return };
     let sandbox = &site.sandbox;

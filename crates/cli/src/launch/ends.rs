@@ -27,7 +27,8 @@ pub struct Ends {
     pub is_indirect: bool,
     /// With `--data`: that file, if a pipeline on this machine leads to it.
     pub piped_file: Option<PipedFile>,
-    /// How its own output is, if that is a file. One that takes errors too is a log, since those wait for no checkpoint.
+    /// How its own output is, if that is a file. One that takes errors too is a log until the program seeks, since those wait
+    /// for no checkpoint.
     pub output_shape: Option<Shape>,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,

@@ -6,6 +6,7 @@
 
 mod circumstances;
 pub mod cluster;
+mod dismissals;
 mod ends;
 mod event;
 mod idle;

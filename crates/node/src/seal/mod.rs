@@ -10,6 +10,7 @@
 //!   names the session of its own latest answer, so a recording begins nothing;
 //! - within a session each packet has a number of its own, which the receiver's window takes once.
 
+pub mod introduction;
 mod key;
 mod noise;
 mod session;

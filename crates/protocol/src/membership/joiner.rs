@@ -40,6 +40,8 @@ pub struct Joiner {
     promise: Option<Formation>,
     /// The formation that made the job, once it has been seen to run.
     running: Option<Formation>,
+    /// When it was last seen to.
+    seen_running: Time,
     attempts: u16,
     join_request_at: Time,
     give_up_at: Time,
@@ -54,6 +56,10 @@ impl Joiner {
         let (workers_per_node, now) = (step.configuration.job().workers_per_node, step.now);
         let promise = (step.slot == FIRST_SLOT).then_some(Formation { boot, workers_per_node });
         Self { boot, promise, join_request_at: now, give_up_at: now + FORMATION_PATIENCE, ..Self::default() }
+    }
+
+    pub fn has_seen_job(&self) -> bool {
+        self.running.is_some()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -107,6 +113,7 @@ impl Joiner {
                 if self.running.replace(formation).is_none() {
                     self.give_up_at = self.give_up_at + VACANCY_TIMEOUTS * step.timing.promise;
                 }
+                self.seen_running = step.now;
                 step.configuration.adopt(formation);
                 return self.catch_up(from, news, step);
             }
@@ -164,7 +171,9 @@ impl Joiner {
 
     fn why_not(&self, step: &Step) -> String {
         let (job, now, waited) = (step.configuration.job(), step.now, FORMATION_PATIENCE.as_secs());
-        if self.running.is_some() {
+        if self.running.is_some() && now - self.seen_running > PROMISE_LIFE {
+            return "the job has ended, or is out of reach, and this machine had not yet rejoined it".into();
+        } else if self.running.is_some() {
             let waited = (FORMATION_PATIENCE + VACANCY_TIMEOUTS * step.timing.promise).as_secs();
             return format!(
                 "the job is running, but did not let this machine back in within {waited} s: \

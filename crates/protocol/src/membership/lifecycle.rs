@@ -68,6 +68,11 @@ impl Membership {
         self.local_member().is_some_and(LocalMember::is_in_touch)
     }
 
+    /// Whether it is a member, or has heard from one.
+    pub fn has_seen_job(&self) -> bool {
+        self.local_member().is_some() || matches!(&self.stage, Stage::Joiner(joiner) if joiner.has_seen_job())
+    }
+
     /// The voter that last claimed to lead.
     pub fn leader(&self) -> Option<NodeId> {
         self.local_member()?.leader()

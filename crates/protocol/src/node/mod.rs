@@ -259,7 +259,8 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
 
     /// The job as this node sees it.
     pub fn status(&self) -> Status {
-        let Some(service) = &self.service else { return Status::default() };
+        let has_seen_job = self.membership.has_seen_job();
+        let Some(service) = &self.service else { return Status { has_seen_job, ..Status::default() } };
         let configuration = self.membership.configuration();
         Status {
             id: Some(service.me),
@@ -271,6 +272,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
             voters: configuration.voters().to_vec(),
             leased: self.membership.is_leased(self.now),
             is_in_touch: self.membership.is_in_touch(),
+            has_seen_job,
         }
     }
 

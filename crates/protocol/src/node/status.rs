@@ -28,6 +28,8 @@ pub struct Status {
     pub leased: bool,
     /// Whether a majority of the voters has answered it lately.
     pub is_in_touch: bool,
+    /// Whether it has seen the job run, though it may not be a member yet.
+    pub has_seen_job: bool,
 }
 
 /// What a node has sent, before sealing and the network's own headers.

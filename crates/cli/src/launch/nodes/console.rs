@@ -25,8 +25,8 @@ pub fn write_output(bytes: &[u8]) -> bool {
     // The standard library would write an unfinished line by itself, which takes a second place in a pipe.
     let _turn = io::stdout().lock();
     // SAFETY: it stays open, and is not closed here.
-    let result =
-        std::mem::ManuallyDrop::new(unsafe { File::from_raw_fd(libc::STDOUT_FILENO) }).write_all(bytes);
+    let file = std::mem::ManuallyDrop::new(unsafe { File::from_raw_fd(libc::STDOUT_FILENO) });
+    let result = super::layout::write(&file, bytes);
     if let Err(error) = &result
         && error.kind() != ErrorKind::BrokenPipe
     {

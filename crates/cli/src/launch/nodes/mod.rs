@@ -1,6 +1,7 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
 pub mod console;
+pub mod layout;
 pub mod leftovers;
 pub mod local;
 pub mod output;

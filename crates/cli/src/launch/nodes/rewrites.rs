@@ -1,11 +1,11 @@
 //! Makes in the file that takes the job's output the changes that the program has made in its [`spool`](super::spool).
 
+use super::layout::{self, Layout};
 use lockclock_protocol::restart::Rewrite;
 use rustix::fs::{OFlags, fcntl_getfl};
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileExt;
 
 /// The same changes, each small enough for a message. All are for the file as long as the last has found it.
 pub fn in_pieces(rewrites: &[Rewrite]) -> impl Iterator<Item = Rewrite> {
@@ -22,7 +22,9 @@ pub fn apply(rewrite: &Rewrite) -> Result<(), String> {
     let apply = || {
         let mut given = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let (status, length) = (given.metadata()?, rewrite.final_length.unwrap_or(rewrite.extent));
-        if !status.is_file() || ![rewrite.extent, length].contains(&status.len()) {
+        let (mut kept, mut plain) = (layout::own(), Layout::plain(status.len()));
+        let layout = kept.as_mut().unwrap_or(&mut plain);
+        if !status.is_file() || ![rewrite.extent, length].contains(&layout.length()) {
             return Err(io::Error::other(
                 "its file does not hold just what main has written; open the file by name",
             ));
@@ -31,9 +33,9 @@ pub fn apply(rewrite: &Rewrite) -> Result<(), String> {
         let appends = fcntl_getfl(&given)?.contains(OFlags::APPEND);
         let file =
             if appends { File::options().write(true).open("/proc/self/fd/1") } else { given.try_clone() }?;
-        rewrite.patches.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
+        rewrite.patches.iter().try_for_each(|(offset, bytes)| layout.overwrite(&file, *offset, bytes))?;
         if length < rewrite.extent {
-            file.set_len(length)?;
+            layout.cut(&file, length)?;
             given.seek(io::SeekFrom::End(0))?;
         }
         Ok(())

@@ -127,7 +127,7 @@ impl Spool {
         };
         adopt().expect("a file in memory can be read");
         mirror.extend(&[]);
-        mirror.stage = Stage::Open;
+        (mirror.stage, mirror.writer) = (Stage::Open, Some(writer));
     }
 
     /// Passes on all that has been written or changed.
@@ -157,7 +157,12 @@ impl Spool {
 
     fn show_rest(&self, mirror: &mut Mirror) -> io::Result<()> {
         let length = self.file.metadata()?.len();
-        if mirror.is_log && self.was_emptied(mirror, length)? {
+        let was_emptied = mirror.is_log && self.was_emptied(mirror, length)?;
+        // Only now, since the program ends a log before it overwrites anything.
+        if let Some(writer) = mirror.writer.as_ref().filter(|_| mirror.is_log) {
+            mirror.is_log = rustix::fs::fcntl_getfl(writer)?.contains(OFlags::APPEND);
+        }
+        if mirror.is_log && was_emptied {
             (mirror.shown, mirror.copies) = Default::default();
         }
         while mirror.shown < length {

@@ -65,6 +65,7 @@ use std::sync::{Arc, mpsc};
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
     setting.ends = Ends::own(setting.data.is_some());
+    setting.ends.output_shape.inspect(|it| super::nodes::layout::keep(it.length));
     if setting.ends.is_slurms {
         relay::find_early();
     }

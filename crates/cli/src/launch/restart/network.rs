@@ -7,14 +7,14 @@ use crate::launch::setting::Setting;
 use crate::threads;
 use anyhow::Context;
 use lockclock_node::emulation::Interface;
-use lockclock_node::net::listening_address;
-use lockclock_node::seal::{JobKey, SealedStream, fingerprint};
+use lockclock_node::net::{Contact, listening_address};
+use lockclock_node::seal::{JobKey, SealedStream, fingerprint, introduction};
 use lockclock_node::sendings::Claim;
 use lockclock_node::standing::Standing;
 use lockclock_node::version::Version;
 use lockclock_protocol::Time;
 use lockclock_protocol::restart::{Beat, Note};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The least time that a connection is given to answer.
 const MIN_PATIENCE: Duration = Duration::from_millis(500);
@@ -32,6 +32,9 @@ const MAX_STRANGERS: usize = 256;
 pub const ACCEPT_GAP: Duration = Duration::from_millis(50);
 /// How often an idle connection for notes is looked at.
 const CHECK_GAP: Duration = Duration::from_secs(1);
+
+/// The least time between two hellos to a machine.
+const HELLO_GAP: Duration = Duration::from_secs(1);
 
 /// What travels between wardens.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -56,6 +59,9 @@ pub struct Network {
     pub timeout: Duration,
     /// With `--host-index`: this machine, and how far its loop has come.
     standing: Option<Arc<Message>>,
+    /// What the hellos of machines whose handshakes have failed say of them, and when each came.
+    hellos: Arc<Mutex<BTreeMap<u16, (Contact, Instant)>>>,
+    machine: u16,
     /// With `--link`.
     pub link: Option<Interface>,
     /// With `--mtu`.
@@ -111,6 +117,8 @@ impl Network {
             standing: Some(plan.standing)
                 .filter(|it| !it.given.is_empty())
                 .map(|it| Arc::new(Message::Standing(machine, it))),
+            hellos: Arc::default(),
+            machine,
             timeout: setting.job.failure_timeout,
             link: plan
                 .link
@@ -160,6 +168,14 @@ impl Network {
     }
 
     fn accept(&self, machine: u16, stream: Arc<TcpStream>) -> io::Result<SealedStream> {
+        if let Some((from, contact)) =
+            introduction::read(&stream, &self.key, self.identity, self.timeout.max(MIN_PATIENCE))?
+        {
+            if usize::from(from) < self.addresses.len() {
+                self.hellos.lock().expect("a panic aborts").insert(from, (contact, Instant::now()));
+            }
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         SealedStream::accept(
             stream,
             &self.key,
@@ -169,9 +185,26 @@ impl Network {
         )
     }
 
+    /// Lets a machine that has refused a handshake find out why. If that fails too, it is told at the next.
+    fn introduce_to(&self, machine: u16) {
+        let _ = introduction::send(
+            self.addresses[usize::from(machine)],
+            self.machine,
+            &self.key,
+            self.identity,
+            MIN_PATIENCE,
+        );
+    }
+
     fn connect(&self, machine: u16, patience: Duration) -> io::Result<SealedStream> {
         let (address, patience) = (self.addresses[usize::from(machine)], patience.max(MIN_PATIENCE));
         SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
+    }
+
+    /// What a machine has lately said of itself, after its handshake had failed. Anyone could have said that.
+    pub fn hello_of(&self, machine: u16) -> Option<Contact> {
+        let hellos = self.hellos.lock().expect("a panic aborts");
+        hellos.get(&machine).filter(|it| it.1.elapsed() < 5 * HELLO_GAP).map(|it| it.0)
     }
 
     /// Each message may connect anew, and those that have waited for that in vain are dropped.
@@ -180,13 +213,19 @@ impl Network {
             (self.clone(), mpsc::channel(), Arc::<AtomicBool>::default());
         let link = BeatLink { sender, is_refused: is_refused.clone() };
         threads::spawn(move || {
-            let mut stream = None;
+            let (mut stream, mut introduced) = (None, None::<Instant>);
             while let Ok(message) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
                 stream = stream.or_else(|| {
                     let tried = network.connect(machine, network.timeout / 4);
                     let error = tried.as_ref().err().map(io::Error::kind);
                     is_refused.store(error == Some(io::ErrorKind::ConnectionRefused), Relaxed);
+                    if error == Some(io::ErrorKind::UnexpectedEof)
+                        && introduced.is_none_or(|it| it.elapsed() > HELLO_GAP)
+                    {
+                        introduced = Some(Instant::now());
+                        network.introduce_to(machine);
+                    }
                     let mut stream = tried.ok()?;
                     network.standing.iter().try_for_each(|it| stream.send(&**it)).ok().map(|()| stream)
                 });

@@ -91,7 +91,10 @@ impl Running {
         let style = nodes::style(&term.warden.setting);
         let mut local = Local::start(setting.own_slots(), &setting.program, environment, style, input, tap)?;
         let _ = term.with(|state| state.run.nodes.spool = local.spool());
-        let plan = startup::start(&setting, &mut local, &events, true)?;
+        let plan = startup::start(&setting, &mut local, &events, true).inspect_err(|_| {
+            // They are about to be killed, which is no failure to go back from.
+            let _ = term.with(|state| state.run.nodes.finished.extend(setting.own_slots().map(Slot)));
+        })?;
         let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
         let local = Arc::new(Mutex::new(Some(local)));
         let (own, borrowed, watched) = (setting.clone(), Borrowed(local.clone()), term.clone());

@@ -6,13 +6,17 @@
 use super::dismissals::Dismissal;
 use super::state::Warden;
 use crate::launch::cluster::Role;
+use crate::launch::supervisor::mismatch;
 use crate::stopwatch::Stopwatch;
+use crate::terminal::say;
 use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::Agreement;
 use std::time::Duration;
 
 /// How long the machines may take to start.
 const FORMING_PATIENCE: Duration = Duration::from_secs(60);
+/// A job that is just ending may have the same ports for so long.
+const MISMATCH_PATIENCE: Duration = Duration::from_secs(5);
 /// It is long enough for a switch to boot.
 pub const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -29,12 +33,14 @@ pub struct Outage {
     waited: Stopwatch,
     has_remarked: bool,
     dismissal: Dismissal,
+    /// How the command of a machine that is missing at the start differs from this one, once that has been said.
+    pub mismatch: Option<String>,
 }
 
 impl Outage {
     pub fn new() -> Self {
         let (waited, dismissal) = (Stopwatch::start(), Dismissal::default());
-        Self { waited, has_remarked: false, dismissal }
+        Self { waited, has_remarked: false, dismissal, mismatch: None }
     }
 
     /// To be asked at every beat. A machine `is_refused` if it answers, and has no warden.
@@ -46,6 +52,9 @@ impl Outage {
     ) -> Step {
         let (waited, now) = (self.waited.elapsed(), warden.now());
         let Some(current) = agreement.current() else {
+            if waited > MISMATCH_PATIENCE && self.mismatch.is_none() {
+                self.mismatch = find_mismatch(warden, agreement.missing(now)).inspect(|it| say(it));
+            }
             return if waited > FORMING_PATIENCE { Step::GiveUp } else { Step::Wait };
         };
         if agreement.hears_majority(now) {
@@ -65,4 +74,12 @@ impl Outage {
             Step::Remark
         }
     }
+}
+
+fn find_mismatch(warden: &Warden, mut missing: Vec<u16>) -> Option<String> {
+    let name = |machine: u16| &*warden.setting.cluster.hosts[usize::from(machine)].name;
+    let contact = missing.iter().find_map(|&it| warden.network.hello_of(it))?;
+    missing.retain(|&it| warden.network.hello_of(it) == Some(contact));
+    let others = Vec::from_iter(missing.into_iter().map(name)).join(", ");
+    mismatch(&warden.setting, contact, name(warden.me.machine), &others)
 }

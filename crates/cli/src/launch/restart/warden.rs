@@ -398,11 +398,18 @@ fn beat(warden: &Warden) {
                     missing()
                 )),
                 Step::GiveUp => {
-                    let reason = format!("giving up, since too many machines do not answer: {}", missing());
+                    let reason = match outage.mismatch.take().filter(|_| number.is_none()) {
+                        Some(why) => format!("giving up: {why}"),
+                        None => format!("giving up, since too many machines do not answer: {}", missing()),
+                    };
                     agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
                 }
             }
-            if number.is_none() && now > FORMING_REMARK && !std::mem::replace(&mut has_remarked, true) {
+            if number.is_none()
+                && outage.mismatch.is_none()
+                && now > FORMING_REMARK
+                && !std::mem::replace(&mut has_remarked, true)
+            {
                 say(format_args!(
                     "still waiting for {}: check that the same command and key are used there",
                     names(agreement.missing(now))

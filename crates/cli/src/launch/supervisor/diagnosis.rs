@@ -51,3 +51,13 @@ pub fn others_go_on(setting: &Setting, addresses: &[SocketAddr]) -> bool {
     thread::sleep(KNOCK_PATIENCE);
     addresses.iter().step_by(setting.job.nodes_per_host.into()).any(|&address| listens(address))
 }
+
+/// Whether every other machine answers, and says that no node listens there.
+pub fn are_all_gone(setting: &Setting, addresses: &[SocketAddr]) -> bool {
+    let is_refused = |address| {
+        TcpStream::connect_timeout(address, KNOCK_PATIENCE)
+            .is_err_and(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
+    };
+    let others = Vec::from_iter((0..).zip(addresses).filter(|(slot, _)| !setting.own_slots().contains(slot)));
+    !others.is_empty() && others.into_iter().all(|(_, address)| is_refused(address))
+}

@@ -1,6 +1,6 @@
 //! Why a job does not form, in words that name the machine and the remedy.
 
-use super::diagnosis::{hosts, listens};
+use super::diagnosis::{are_all_gone, hosts, listens};
 use super::survey::Survey;
 use crate::launch::cluster::Role;
 use crate::launch::setting::Setting;
@@ -101,11 +101,33 @@ fn find(setting: &Setting, addresses: &[SocketAddr], survey: &Survey) -> Option<
     if let Some((slot, _)) = survey.own().find(|(_, known)| known.gone.is_some()) {
         return Some(Obstacle::Lasting(format!("the job cannot form without {}", setting.node(slot))));
     }
+    let is_late = setting.checkpoints.is_none() && survey.answers().any(|node| node.status.has_seen_job);
+    if is_late && are_all_gone(setting, addresses) {
+        return Some(Obstacle::Lasting("the job has ended before this machine could rejoin it".into()));
+    }
     let (witness, unmet) = witness(setting, survey)?;
     let &(slot, contact) = unmet.iter().max_by_key(|(_, contact)| contact)?;
     let alike: Vec<_> = unmet.iter().filter(|other| other.1 == contact).map(|&(slot, _)| slot).collect();
     let (here, others, address) = (setting.host(witness), hosts(setting, &alike), addresses[slot.index()]);
-    Some(Obstacle::Lasting(match contact {
+    Some(match mismatch(setting, contact, here, &others) {
+        Some(reason) => Obstacle::Lasting(reason),
+        None if contact == Contact::Silent && setting.is_apart() && !listens(address) => {
+            Obstacle::Passing(format!(
+                "still waiting for {others}: nothing answers at {address}; \
+             check that the same command runs there, and that no firewall is in the way"
+            ))
+        }
+        None => Obstacle::Cut(format!(
+            "UDP does not get through between {here} and {others} on port {}; \
+             open that port in the firewall, or choose an open one with --port",
+            address.port()
+        )),
+    })
+}
+
+/// How the commands of some `others` differ from that of the machine `here`, if their hellos say so.
+pub fn mismatch(setting: &Setting, contact: Contact, here: &str, others: &str) -> Option<String> {
+    Some(match contact {
         Contact::OtherKey => {
             let sharing =
                 if matches!(setting.cluster.role, Role::Task(_)) { "home directory or " } else { "" };
@@ -121,18 +143,6 @@ fn find(setting: &Setting, addresses: &[SocketAddr], survey: &Survey) -> Option<
             "different builds of lockclock: {here} has {}, and {others} {theirs}; install one build on every machine",
             Version::own()
         ),
-        Contact::Silent if setting.is_apart() && !listens(address) => {
-            return Some(Obstacle::Passing(format!(
-                "still waiting for {others}: nothing answers at {address}; \
-                 check that the same command runs there, and that no firewall is in the way"
-            )));
-        }
-        _ => {
-            return Some(Obstacle::Cut(format!(
-                "UDP does not get through between {here} and {others} on port {}; \
-                 open that port in the firewall, or choose an open one with --port",
-                address.port()
-            )));
-        }
-    }))
+        Contact::Silent | Contact::Deaf | Contact::Made => return None,
+    })
 }

@@ -1,6 +1,7 @@
 //! Stays with a running job: hears its nodes, answers `status`, and decides when the launcher is done.
 
 mod diagnosis;
+mod dismissals;
 mod forming;
 mod stuck;
 mod summarizer;
@@ -17,6 +18,8 @@ use crate::status::socket;
 use crate::stopwatch::Stopwatch;
 use crate::terminal::say;
 pub use diagnosis::listens;
+use dismissals::Dismissals;
+pub use forming::mismatch;
 use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
 use lockclock_node::sendings::Claim;
@@ -68,6 +71,7 @@ pub struct Supervisor<'a> {
     /// Whether one of the launcher's nodes has been a member.
     formed: bool,
     forming: Forming,
+    dismissals: Dismissals<'a>,
     stillness: DeadlockDetector,
     /// Askers for the round in progress, and for the next.
     served: Vec<UnixStream>,
@@ -113,6 +117,7 @@ impl<'a> Supervisor<'a> {
             checked: Instant::now(),
             formed: false,
             forming: Forming::new(),
+            dismissals: Dismissals::new(setting),
             stillness: DeadlockDetector::default(),
             served: Vec::new(),
             queued: Vec::new(),
@@ -171,6 +176,16 @@ impl<'a> Supervisor<'a> {
             self.advance_survey();
         }
         let has_left = self.has_left();
+        // Only the first machine that is left gets the others' last words.
+        if !self.hurried && self.ending.iter().any(|it| it.0.reason.is_none()) && self.is_teller(None) {
+            let is_silent = |it: &Slot| {
+                self.survey.slots[it.index()].snapshot.as_ref().is_none_or(|it| it.round.is_some())
+            };
+            (0..self.setting.job.slots())
+                .map(Slot)
+                .filter(is_silent)
+                .for_each(|it| self.dismissals.announce(it));
+        }
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
         let ending = self.unless_unflushed(ending);
         if ending.reason.is_none() && !self.hurried {
@@ -185,6 +200,7 @@ impl<'a> Supervisor<'a> {
         let picture = self.paint();
         let caveat = self.caveat();
         drop(self.nodes);
+        self.dismissals.finish();
         // Output that was still on its way may have found its reader gone, or the disk full.
         let mut late = None;
         for event in events.try_iter().filter(|_| ending.status == 0) {
@@ -297,7 +313,8 @@ impl<'a> Supervisor<'a> {
     fn bereaved(&self) -> Ending {
         // `srun` exits with the worst status of its tasks, and it is for those still running to give that.
         let excused = matches!(self.setting.cluster.role, Role::Task(_))
-            && diagnosis::others_go_on(self.setting, self.summarizer.addresses());
+            && (self.dismissals.is_dismissed()
+                || diagnosis::others_go_on(self.setting, self.summarizer.addresses()));
         let reason = match self.setting.cluster.role {
             Role::Member(_) => "this machine has left the job; run the same command again to rejoin it",
             Role::Task(_) => "this machine has left the job",
@@ -449,6 +466,9 @@ impl<'a> Supervisor<'a> {
                 self.announce(slot, &what);
                 self.record_failure(slot, None, what);
             }
+        }
+        if self.is_teller(None) {
+            lost.iter().for_each(|member| self.dismissals.announce(member.slot));
         }
         for &Member { id, slot } in joined {
             if self.admitted.insert(id) {

@@ -1,6 +1,7 @@
 //! What `main`'s [spool](lockclock_sys::spool) holds at a checkpoint. A copy of the process is given an empty one.
 
 use crate::remote::parked;
+use crate::services::output::real_file::IS_MADE_A_LOG;
 use lockclock_sys::spool::{extents, is_spool, path_of};
 use rustix::fs::{Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, fstat, ftruncate, seek, tell};
 use rustix::io::{Errno, pread, pwrite};
@@ -17,7 +18,7 @@ pub struct Spooled {
 impl Spooled {
     pub fn capture(spool: BorrowedFd) -> Result<Self, Errno> {
         let (flags, mut parts) = (fcntl_getfl(spool)?, Vec::new());
-        if !flags.contains(OFlags::APPEND) {
+        if !flags.contains(OFlags::APPEND) || IS_MADE_A_LOG.get() {
             let reader = rustix::fs::open(path_of(spool), OFlags::CLOEXEC, Mode::empty())?;
             let mut read = Vec::new();
             // A piece that is freed meanwhile reads as zeroes, which must not be taken for what it had held.

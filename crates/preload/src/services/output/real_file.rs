@@ -7,9 +7,9 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote;
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
-use lockclock_sys::process::FILES_VARIABLE;
+use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
 use lockclock_sys::spool::{self, is_spool};
-use rustix::fs::{FlockOperation, flock, fstat};
+use rustix::fs::{FlockOperation, OFlags, fcntl_getfl, fcntl_setfl, flock, fstat};
 use rustix::io::Errno;
 use rustix::stdio::stdout;
 use std::time::Duration;
@@ -20,10 +20,14 @@ const ROOM_POLL: Duration = Duration::from_millis(10);
 
 static IS_FILE: Flag = Flag::new();
 static IS_SPOOLED: Flag = Flag::new();
+/// As [`MADE_A_LOG`] says.
+pub static IS_MADE_A_LOG: Flag = Flag::new();
 static HAS_SOUGHT: Flag = Flag::new();
 
 pub fn start() {
-    IS_FILE.set(std::env::var(FILES_VARIABLE).is_ok_and(|digits| digits.contains('1')));
+    let digits = std::env::var(FILES_VARIABLE).unwrap_or_default();
+    IS_FILE.set(digits.contains('1'));
+    IS_MADE_A_LOG.set(digits.contains(MADE_A_LOG));
     IS_SPOOLED.set(is_spool(stdout()));
 }
 
@@ -62,7 +66,9 @@ pub fn before(call: SystemCall) {
 /// Has the spool's reader keep what the program may come back to.
 fn keep_pieces((): ()) {
     if has_spool() {
+        let end_log = || fcntl_setfl(stdout(), fcntl_getfl(stdout())? - OFlags::APPEND);
         rustix::io::retry_on_intr(|| flock(stdout(), FlockOperation::LockShared))
+            .and_then(|()| if IS_MADE_A_LOG.get() { end_log() } else { Ok(()) })
             .unwrap_or_else(|error| runtime::fatal(format_args!("cannot lock the output's spool: {error}")));
     }
 }

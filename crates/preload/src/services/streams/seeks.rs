@@ -6,26 +6,23 @@
 use super::functions::visit;
 use super::visit::Operation;
 use super::{is_foreign, standard_input};
-use crate::base::context::{Flag, MAIN, in_program};
+use crate::base::context::{MAIN, in_program};
 use crate::base::interposers::interposers;
 use crate::base::stop;
 use crate::remote;
 use crate::remote::descriptors::kind_of;
 use libc::{FILE, SEEK_CUR, SEEK_END, SEEK_SET, STDIN_FILENO, STDOUT_FILENO, c_int, off_t};
 use lockclock::interpose::fail;
-use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
-use lockclock_sys::spool::is_spool;
+use lockclock_sys::process::FILES_VARIABLE;
 use rustix::fs::FileType;
 use std::sync::OnceLock;
 
 /// Whether the command's standard input and output are files.
 static ARE_FILES: OnceLock<[bool; 2]> = OnceLock::new();
-static IS_MADE_A_LOG: Flag = Flag::new();
 
 pub fn note_jobs_files() {
     let digits = std::env::var(FILES_VARIABLE).unwrap_or_default();
     ARE_FILES.get_or_init(|| ['0', '1'].map(|digit| digits.contains(digit)));
-    IS_MADE_A_LOG.set(digits.contains(MADE_A_LOG));
 }
 
 /// Whether this process's standard input or output is a pipe or a socket.
@@ -35,15 +32,6 @@ fn is_carried(descriptor: c_int) -> bool {
 
 /// Stops the job if this descriptor could seek without lockclock, and cannot here.
 fn refuse_if_carried(descriptor: c_int) {
-    if descriptor == STDOUT_FILENO
-        && IS_MADE_A_LOG.get()
-        && remote::try_ask(MAIN, |()| lockclock::runtime::privately(|| is_spool(rustix::stdio::stdout())), ())
-            == Some(true)
-    {
-        stop(format_args!(
-            "tried to seek in standard output, whose file takes the job's errors too; send those elsewhere"
-        ));
-    }
     let is_file = ARE_FILES.get().and_then(|are_files| are_files.get(descriptor as usize)) == Some(&true);
     if !(is_file && remote::try_ask(MAIN, is_carried, descriptor) == Some(true)) {
         return;
