@@ -24,7 +24,7 @@ Its machine's next command may be a loop's or a user's correction, and no machin
 But the others can tell. After a correction they have the *new* value, or one of their own. In a loop they have the *old* one. So such a command shows them hashes of what it has outgrown, and takes no part until each has answered.
 One that has any ends with 70, alone, and its own next command does the same. So the loops fall in step again, and only the job that has lost a command fails.
 
-**Cost.** Each command reads its program's constants and lists its directory, for at most a second, and waits 0.1 s for each pipe that is still being written.
+**Cost.** Each command reads its program's constants and lists its directory, which it gives up after 10 s, and waits 0.1 s for each pipe that is still being written.
 One who kills a waiting command, and gives just that machine another value of a variable that all had, must start all once more.
 
 **Left.** A file that nothing names. And before a job has formed, a loop in which each machine has values of its own.

@@ -6,6 +6,8 @@
 use super::nearby;
 use super::setting::Setting;
 use super::turns::key_of;
+use crate::terminal::say;
+use crate::threads;
 use lockclock_node::program::find_program;
 use lockclock_node::seal::fingerprint;
 use lockclock_sys::descriptor::passed_on;
@@ -22,6 +24,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, iter};
 
@@ -37,6 +40,10 @@ const PIECE_BYTES: u64 = 64 << 10;
 /// The longest script or file of parameters that is searched for names, and the most paths that are tried from one text.
 const MAX_TEXT_BYTES: u64 = 256 << 10;
 const MAX_PATHS: usize = 1000;
+/// So many of the newest nearby files are looked for, in so much of a program's constants. Its libraries' come last.
+const MAX_NEARBY: usize = 256;
+const MAX_CONSTANT_BYTES: usize = 4 << 20;
+const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a pipe's writer is given to finish.
 const WRITER_PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
@@ -81,7 +88,7 @@ impl Circumstances {
                 .into_iter()
                 .chain(passed_on().filter_map(|it| pipe(it.as_fd())))
                 .collect(),
-            files: fresh_files(setting),
+            files: fresh_files_in_time(setting.clone()),
         }
     }
 
@@ -156,10 +163,21 @@ fn peek(pipe: BorrowedFd) -> Option<u64> {
     reader.read_to_end(&mut bytes).ok().filter(|&count| count > 0).map(|_| key_of(&fingerprint(&bytes)))
 }
 
+/// A path in the program's text may lead to a file server that does not answer, and that the job does not need.
+fn fresh_files_in_time(setting: Setting) -> BTreeMap<OsString, Contents> {
+    let (sender, found) = mpsc::channel();
+    threads::spawn(move || drop(sender.send(fresh_files(&setting))));
+    found.recv_timeout(SEARCH_PATIENCE).unwrap_or_else(|_| {
+        say("this command's files took too long to look at; in a loop of jobs, give each its own --name");
+        BTreeMap::new()
+    })
+}
+
 fn fresh_files(setting: &Setting) -> BTreeMap<OsString, Contents> {
     let arguments = Vec::from_iter(setting.program[1..].iter().map(|it| it.as_bytes().to_vec()));
     let given = arguments.iter().flat_map(|it| iter::once(&it[..]).chain(words(it))).map(path_of);
-    let inherited = iter::once(0).chain(passed_on().map(|it| it.as_raw_fd()));
+    let is_written = |&number: &i32| super::pipeline::written_file("self", number).is_some();
+    let inherited = iter::once(0).chain(passed_on().map(|it| it.as_raw_fd())).filter(|it| !is_written(it));
     let mut named = BTreeSet::from_iter(given.chain(inherited.map(|it| format!("/dev/fd/{it}").into())));
     let program =
         find_program(&setting.program[0]).ok().and_then(|it| constants_of(&it).or_else(|| text_of(&it)));
@@ -172,11 +190,11 @@ fn fresh_files(setting: &Setting) -> BTreeMap<OsString, Contents> {
     let folders = setting.program[1..].iter().map(PathBuf::from).filter(|it| it.is_dir());
     let mut near =
         nearby::files(iter::once(".".into()).chain(folders), setting.data.as_ref().map(|it| &*it.path));
-    near.retain(|(path, status)| {
-        is_fresh(status) && path.file_name().is_some_and(|it| is_named(it.as_bytes()))
-    });
+    near.retain(|(_, status)| is_fresh(status));
+    near.sort_by_key(|(_, status)| std::cmp::Reverse((status.ctime(), status.ctime_nsec())));
+    near.truncate(MAX_NEARBY);
+    near.retain(|(path, _)| path.file_name().is_some_and(|it| is_named(it.as_bytes())));
     let identity = |status: &Metadata| (status.dev(), status.ino());
-    let is_written = |&number: &i32| super::pipeline::written_file("self", number).is_some();
     let outputs = [1, 2].into_iter().chain(passed_on().map(|it| it.as_raw_fd())).filter(is_written);
     let outputs =
         Vec::from_iter(outputs.flat_map(|it| fs::metadata(format!("/dev/fd/{it}"))).map(|it| identity(&it)));
@@ -210,7 +228,7 @@ fn constants_of(program: &Path) -> Option<Vec<u8>> {
     let file = object::File::parse(&cache).ok()?;
     let section = |name| file.section_by_name(name)?.data().ok();
     let is_python = memmem::find(section(".dynstr")?, b"Py_BytesMain\0").is_some();
-    section(".rodata").filter(|_| !is_python).map(Vec::from)
+    section(".rodata").filter(|_| !is_python).map(|it| it[..it.len().min(MAX_CONSTANT_BYTES)].into())
 }
 
 fn text_of(path: &Path) -> Option<Vec<u8>> {
