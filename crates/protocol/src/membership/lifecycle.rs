@@ -73,6 +73,10 @@ impl Membership {
         self.local_member().is_some() || matches!(&self.stage, Stage::Joiner(joiner) if joiner.has_seen_job())
     }
 
+    pub fn is_over(&self) -> bool {
+        self.is_over
+    }
+
     /// The voter that last claimed to lead.
     pub fn leader(&self) -> Option<NodeId> {
         self.local_member()?.leader()

@@ -273,6 +273,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
             leased: self.membership.is_leased(self.now),
             is_in_touch: self.membership.is_in_touch(),
             has_seen_job,
+            is_over: self.membership.is_over(),
         }
     }
 

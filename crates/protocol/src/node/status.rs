@@ -30,6 +30,8 @@ pub struct Status {
     pub is_in_touch: bool,
     /// Whether it has seen the job run, though it may not be a member yet.
     pub has_seen_job: bool,
+    /// Whether it knows that the job has ended.
+    pub is_over: bool,
 }
 
 /// What a node has sent, before sealing and the network's own headers.
