@@ -192,6 +192,25 @@ fn or_the_job_is_stopped_and_resumed() {
     sandbox.shell(&format!("rm hold; {resume}; cmp native out")).finish().success();
 }
 
+/// A reader that takes nothing has the last checkpoint keep the output, which the job that resumes then shows.
+#[test]
+fn and_a_node_may_die_before_the_next_checkpoint() {
+    let sandbox = with_filter();
+    let run = format!("./lockclock run {RESTART} --name {} --data data", sandbox.job_name());
+    let script = format!(
+        "./filter plain > native; touch hold; mkfifo pipe
+        {run} --checkpoint-every 200ms -- ./filter plain > pipe &
+        exec < pipe; dd bs=1 count=1 > out; kill $!; wait $! || cat >> out"
+    );
+    sandbox.shell(&script).finish().success();
+    let job = sandbox.shell(&format!("exec {run} --checkpoint-every 1h --resume -- ./filter plain >> out"));
+    signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
+    job.eventually("a restart", || job.stderr().contains("restart 2").then_some(()));
+    fs::remove_file(sandbox.path("hold")).unwrap();
+    job.finish().success();
+    sandbox.shell("cmp native out").finish().success();
+}
+
 /// A script may print something of its own first, and Slurm opens for appending what it has emptied.
 #[test]
 fn but_not_into_a_file_that_has_lost_its_output() {

@@ -45,16 +45,17 @@ impl Manifest {
 
 impl OutputFile {
     /// The record of an incarnation whose output goes to `destination`, once so many bytes have been `shown`. The file of a head or of
-    /// `srun` `may_be_same` without proof: within one command, or if this machine cannot see it.
+    /// `srun` `may_be_same` without proof: within one command, or if this machine cannot see it. Its length is that
+    /// from when only the bytes `at_first` had been shown.
     pub(super) fn after(
         old: Option<Self>,
         destination: Option<Destination>,
-        shown: u64,
+        [at_first, shown]: [u64; 2],
         may_be_same: bool,
     ) -> Option<Self> {
         let holds = |old: &Self| match destination {
             _ if may_be_same => old.disks.is_none(),
-            Some(it) => old.is(it) && !old.is_cut(it, shown),
+            Some(it) => old.is(it) && !old.is_cut(it, at_first),
             None => false,
         };
         let new = |Destination { name, length, disks }| Self {

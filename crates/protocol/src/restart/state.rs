@@ -28,6 +28,8 @@ pub struct State {
     pub(super) kept: BTreeSet<ShareId>,
     /// The reader of the job's output has gone since SIGTERM came, so the rest is kept for the job that resumes.
     pub is_output_cut: bool,
+    /// So many bytes had been shown when this warden first looked at the output's file. What it knows of that file is from before.
+    pub shown_at_first: Option<u64>,
     /// The job's standard input.
     pub input: Input,
     /// The calls of this machine's workers that are known to have changed nothing, though the log may have their records.
@@ -137,6 +139,7 @@ impl State {
             unmade,
             run,
             is_output_cut: false,
+            shown_at_first: None,
             has_parted: false,
         };
         saved.into_iter().for_each(|saved| state.adopt(saved));

@@ -45,6 +45,10 @@ pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<Optio
 /// For a job that resumes: fails if its output would go on in a file that has lost what came before.
 pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
     let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    // The file was measured when the command began, so it says nothing of what the job has shown since.
+    if term.warden.with(|it| it.has_been_spare || it.logic.shown_at_first.is_some()) {
+        return Ok(());
+    }
     if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
         return Err(format!(
             "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
@@ -53,6 +57,7 @@ pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
             super::files::TRUST_VARIABLE
         ));
     }
+    term.warden.with(|it| it.logic.shown_at_first = Some(shown));
     if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {
         say(format_args!(
             "the output goes on after its first {shown} bytes; Slurm does not say which file srun prints to, and that has lost \

@@ -67,6 +67,8 @@ pub struct State {
     pub is_machine_signalled: bool,
     /// Whether its output can reach nobody any more, though Slurm still takes it.
     pub has_lost_srun: bool,
+    /// Whether the job has ever run without it.
+    pub has_been_spare: bool,
     /// Why it has asked the job to go on without it, until the next incarnation.
     pub disk_error: Option<String>,
     has_data: bool,
@@ -136,6 +138,7 @@ impl Warden {
             asked_to_stop: None,
             is_machine_signalled: false,
             has_lost_srun: false,
+            has_been_spare: false,
             disk_error: None,
             has_data: folder.is_some(),
         });

@@ -94,6 +94,7 @@ pub fn run(
             let room = budget::room();
             warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
         } else {
+            warden.with(|state| state.has_been_spare = true);
             warden.end_leftovers();
             if streams == Streams::Own {
                 say("the job is running without this machine, and will take it in at its next restart");

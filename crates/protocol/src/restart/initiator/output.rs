@@ -22,10 +22,11 @@ impl<D: Driver> Initiator<'_, D> {
     pub(super) fn follow_output(&mut self) -> Result<(), Over> {
         let (rules, manifest) = (self.term.rules(), &mut self.manifest);
         let shown = self.term.change(|state| state.agreement.shown())?.max(manifest.output_offset);
+        let at_first = self.term.change(|state| *state.shown_at_first.get_or_insert(shown))?;
         let may_be_same =
             manifest.id.founder == self.term.incarnation().founder.boot || rules.is_output_hidden();
         manifest.output_file =
-            OutputFile::after(manifest.output_file.take(), rules.output_file, shown, may_be_same);
+            OutputFile::after(manifest.output_file.take(), rules.output_file, [at_first, shown], may_be_same);
         let Some(name) = rules.output_file.map(|it| it.name) else { return Ok(()) };
         self.term.broadcast(|| Note::OutputFile(name.into()))
     }
