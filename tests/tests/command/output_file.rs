@@ -192,18 +192,19 @@ fn or_the_job_is_stopped_and_resumed() {
     sandbox.shell(&format!("rm hold; {resume}; cmp native out")).finish().success();
 }
 
-/// A reader that takes nothing has the last checkpoint keep the output, which the job that resumes then shows.
+/// The folders are left as by a job that is killed between its checkpoint and the showing of that one's output.
 #[test]
 fn and_a_node_may_die_before_the_next_checkpoint() {
     let sandbox = with_filter();
-    let run = format!("./lockclock run {RESTART} --name {} --data data", sandbox.job_name());
-    let script = format!(
-        "./filter plain > native; touch hold; mkfifo pipe
-        {run} --checkpoint-every 200ms -- ./filter plain > pipe &
-        exec < pipe; dd bs=1 count=1 > out; kill $!; wait $! || cat >> out"
-    );
-    sandbox.shell(&script).finish().success();
-    let job = sandbox.shell(&format!("exec {run} --checkpoint-every 1h --resume -- ./filter plain >> out"));
+    let run =
+        format!("./lockclock run {RESTART} --name {} --data data --checkpoint-every 1h", sandbox.job_name());
+    sandbox.shell("./filter plain > native; touch hold").finish().success();
+    let job = sandbox.shell(&format!("exec {run} -- ./filter plain > out"));
+    job.eventually("its rest", || job.stderr().contains("ready").then_some(()));
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    sandbox.shell("rm data/*/shown; : > out").finish().success();
+    let job = sandbox.shell(&format!("exec {run} --resume -- ./filter plain >> out"));
     signal(node_pid(&await_workers(&sandbox, 1), 0), Signal::KILL);
     job.eventually("a restart", || job.stderr().contains("restart 2").then_some(()));
     fs::remove_file(sandbox.path("hold")).unwrap();
