@@ -41,7 +41,7 @@ pub fn start() {
         runtime::divert_termination(divert);
         if runtime::action_of(SIGTERM).sa_sigaction == libc::SIG_DFL {
             actions::keep_signal(SIGTERM, handle, libc::SA_RESTART);
-            actions::hold_off(PAUSE_SIGNAL, SIGTERM);
+            runtime::held_off().for_each(|other| actions::hold_off(other, SIGTERM));
         }
     }
 }
@@ -50,6 +50,7 @@ pub fn start() {
 pub fn forget() {
     CAME_AT.store(0, Relaxed);
     senders::forget();
+    runtime::user_signals::set_adjourning(false);
     HAS_SIGNALLED_CHILD.set(false);
 }
 
@@ -90,6 +91,7 @@ pub fn divert_early(info: &siginfo_t) -> Option<bool> {
 
 fn pass_on() {
     REQUESTS.fetch_add(1, Relaxed);
+    runtime::user_signals::set_adjourning(true);
     if CAME_AT.load(Relaxed) == 0 {
         CAME_AT.store(now(), Relaxed);
         HAS_SIGNALLED_CHILD.set(has_children());

@@ -13,8 +13,10 @@ use lockclock_node::sendings::Claim;
 use lockclock_node::standing::Standing;
 use lockclock_node::version::Version;
 use lockclock_protocol::Time;
-use lockclock_protocol::restart::{Beat, Note};
-use std::collections::{BTreeMap, VecDeque};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Beat, CheckpointId, Note};
+use lockclock_sys::user_signal::UserSignal;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
@@ -48,6 +50,16 @@ pub enum Message {
     SignalSaved(i32),
     /// That of this machine's command. It comes before a connection's first beat.
     Standing(u16, Standing),
+    SignalTaken(Taken),
+}
+
+/// A signal that has been sent straight to the processes of some workers.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct Taken {
+    pub signal: UserSignal,
+    pub workers: BTreeSet<WorkerId>,
+    /// The last checkpoint to have been attempted by then.
+    pub follows: CheckpointId,
 }
 
 /// All that is needed to reach another warden of the job.

@@ -324,6 +324,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
             (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, &theirs) => return,
             (Message::Standing(..), _) => {}
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
+            (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
             (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
     }
