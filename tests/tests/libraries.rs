@@ -134,6 +134,20 @@ fn the_build_of_openblas_for_openmp_runs_in_its_caller() {
 }
 
 #[test]
+fn openblas_is_known_under_the_name_of_any_blas() {
+    const LIBRARY: &str = "/usr/lib/x86_64-linux-gnu/openblas-openmp/libopenblas.so.0";
+    if installed(&[LIBRARY]) && has_libraries(&["blas"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/own_products.c", &["-fopenmp", "-lblas"]);
+        sandbox.shell(&format!("mkdir lib; ln -s {LIBRARY} lib/libblas.so.3")).finish().success();
+        for _ in 0..5 {
+            let job = sandbox.shell("LD_LIBRARY_PATH=$PWD/lib OMP_NUM_THREADS=6 ./lockclock run --workers-per-node 2 -- ./own_products");
+            assert_eq!(job.finish().success(), "RIGHT 0 of 120 products are wrong\n");
+        }
+    }
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;
@@ -281,4 +295,46 @@ fn constructors_run_in_the_loaders_order() {
         echo 'int main(void) {}' | $CC -xc - -o ordered -L. -Wl,--no-as-needed,-rpath,"$PWD" -lthird -lsecond -lfirst"#;
     sandbox.shell(build).finish().success();
     compare_in(&sandbox, "./ordered");
+}
+
+#[test]
+fn asynchronous_reads_and_writes_of_a_file_give_their_native_results() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/background_writes.c", &["-fopenmp"]);
+    let output =
+        |prefix| sandbox.shell(&format!("OMP_NUM_THREADS=3 {prefix} ./background_writes")).finish().success();
+    for job in ["./lockclock run --", "./lockclock run --on-failure restart --"] {
+        assert_eq!(output(job), output(""));
+    }
+}
+
+#[test]
+fn a_linked_library_may_have_its_own_cpp_runtime() {
+    if installed(&["c++"]) {
+        let sandbox = Sandbox::new();
+        let flags = ["-shared", "-fPIC", "-static-libstdc++"];
+        let library = sandbox.compile("tests/programs/libraries/own_runtime.cpp", &flags);
+        sandbox.compile("tests/programs/libraries/named_shots.c", &["-fopenmp", library.to_str().unwrap()]);
+        compare_in(&sandbox, "./named_shots");
+    }
+}
+
+#[test]
+fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/closing_children.c", &["-fopenmp"]);
+    compare_in(&sandbox, "./closing_children");
+}
+
+#[test]
+fn threads_start_though_the_loaders_cache_has_grown() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/later_threads.c", &["-Wl,--no-as-needed", "-lm", "-lresolv"]);
+    let mount = "cp /etc/ld.so.cache cache && mount --bind cache /etc/ld.so.cache";
+    let job = sandbox.shell(&format!(
+        "exec unshare -cm --keep-caps sh -c '{mount} && exec ./lockclock run -- ./later_threads'"
+    ));
+    lockclock_tests::eventually("the first thread", || sandbox.path("ready.cue").exists().then_some(()));
+    sandbox.shell("head -c 3000000 /dev/zero >> cache; touch go.cue").finish().success();
+    assert_eq!(job.finish().success(), "RIGHT 7 shots\n");
 }
