@@ -234,3 +234,13 @@ fn a_handler_runs_while_its_thread_waits_to_read_or_lock_a_stream() {
 fn going_back_into_a_handler_whose_frames_are_gone_stops_the_job() {
     assert!(with_stream_timeout().run("run -- ./stream_timeout contexts").failure().contains("swapcontext"));
 }
+
+#[test]
+fn siginterrupt_changes_the_action_and_later_ones() {
+    Program::new("actions.c").compare("", "interrupt").success();
+}
+
+#[test]
+fn a_thread_that_keeps_setting_a_handler_asks_nobody_and_still_sees_changes() {
+    Program::new("actions.c").compare("--link 10ms", "repeat").success();
+}

@@ -2,11 +2,12 @@
 
 use super::{Stage, Use, fail};
 use crate::next;
-use crate::runtime::mask::{FAULTS, real_sigmask};
+use crate::runtime::mask::{FAULTS, SIGNALS, real_sigmask};
 use crate::runtime::signals::{PROGRAMS_STACK, change_action, note_step};
 use crate::runtime::{inside, keeps_faults};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
 use lockclock_sys::signal_board::Step;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigaction(
@@ -38,7 +39,8 @@ macro_rules! simple_handlers {
                 if !keeps_faults() {
                     return next!(fn $name(c_int, sighandler_t) -> sighandler_t)(signal, handler);
                 }
-                let action = libc::sigaction { sa_sigaction: handler, sa_flags: $flags, ..std::mem::zeroed() };
+                let sa_flags = heeding_interrupts(signal, $flags);
+                let action = libc::sigaction { sa_sigaction: handler, sa_flags, ..std::mem::zeroed() };
                 change_action(signal, Some(action)).map_or_else(|| fail(libc::EINVAL) as _, |old| old.sa_sigaction)
             }
         }
@@ -51,6 +53,31 @@ simple_handlers! {
     bsd_signal => libc::SA_RESTART;
     sysv_signal => libc::SA_RESETHAND | libc::SA_NODEFER;
     __sysv_signal => libc::SA_RESETHAND | libc::SA_NODEFER;
+}
+
+/// Whether [`siginterrupt`] has said so of each signal.
+static INTERRUPTS: [AtomicBool; SIGNALS] = [const { AtomicBool::new(false) }; _];
+
+fn heeding_interrupts(signal: c_int, flags: c_int) -> c_int {
+    let interrupts = INTERRUPTS.get(signal as usize).is_some_and(|it| it.load(Relaxed));
+    if interrupts { flags & !libc::SA_RESTART } else { flags }
+}
+
+/// libc's own would change the kernel's action, and not the one that the program sees.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn siginterrupt(signal: c_int, interrupts: c_int) -> c_int {
+    INTERRUPTS.get(signal as usize).inspect(|it| it.store(interrupts != 0, Relaxed));
+    // SAFETY: all zeroes is a valid action, and the handler stays the same.
+    unsafe {
+        let mut action = std::mem::zeroed();
+        if !keeps_faults() {
+            return next!(fn siginterrupt(c_int, c_int) -> c_int)(signal, interrupts);
+        } else if sigaction(signal, std::ptr::null(), &mut action) != 0 {
+            return -1;
+        }
+        action.sa_flags = heeding_interrupts(signal, action.sa_flags | libc::SA_RESTART);
+        sigaction(signal, &action, std::ptr::null_mut())
+    }
 }
 
 /// libc's own would install the handler without [`sigaction`], and it would then run inside the runtime.

@@ -7,7 +7,7 @@
 //! So either the offer finds it unblocked, or it finds the signal.
 
 use super::forwarded::Forwarded;
-use crate::base::context::{Flag, MAIN, in_program, is_alone, is_child, me};
+use crate::base::context::{Flag, MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
@@ -82,25 +82,6 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
     deliver(thread, sent);
 }
 
-/// Whether this is another thread than `main`, whose process has the action that counts for this signal.
-fn defers_to_main(signal: c_int) -> bool {
-    // The kernel sends these to the thread that has caused them, and libraries change their handlers around every call.
-    const OWN: [c_int; 11] = {
-        use libc::*;
-        [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGPIPE, SIGXFSZ, SIGCHLD, SIGPROF]
-    };
-    in_program() && !is_child() && me() != MAIN && SIGNALS.contains(&signal) && !OWN.contains(&signal)
-}
-
-/// To be called before this thread is given a signal's action, which it may put back later. Actions need no synchronisation.
-///
-/// A handler that installs itself again could not afford the RPC.
-pub fn adopt_mains_action(signal: c_int) {
-    if defers_to_main(signal) && !runtime::in_handler() {
-        remote::try_ask(MAIN, Disposition::of, signal).into_iter().for_each(Disposition::adopt);
-    }
-}
-
 /// Runs libc's `system`, during which the whole program ignores SIGINT.
 pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
     thread_local! {
@@ -122,22 +103,6 @@ pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
     let (result, has_had_one) = (system(), own.has_had_one());
     runtime::on_private_stack(move || remote::try_ask(MAIN, end, has_had_one));
     result
-}
-
-/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
-pub fn tell_main_of_handler(signal: c_int) {
-    if !defers_to_main(signal) {
-        return;
-    }
-    if runtime::action_of(signal).sa_sigaction > libc::SIG_IGN && commons::may_publish() {
-        synchronisation::publish_in_passing();
-    }
-    let adopt = |disposition: Disposition| {
-        disposition.adopt();
-        runtime::handlers::expect_news();
-    };
-    // If `main` is gone, so is the job.
-    remote::try_ask(MAIN, adopt, Disposition::of(signal));
 }
 
 fn deliver(thread: WorkerId, sent: Sent) {

@@ -21,6 +21,7 @@ mod polling;
 pub mod processor_timers;
 pub mod record_locks;
 pub mod sequel;
+pub mod shared_actions;
 pub mod shelter;
 mod signal_waits;
 mod signs;

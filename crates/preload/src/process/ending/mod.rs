@@ -22,7 +22,7 @@ use crate::base::signal_set::Signals;
 use crate::base::stop;
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
-use crate::trap::{delivery, dying};
+use crate::trap::{dying, shared_actions};
 use crate::{atomics, fortran, remote, restart};
 use halt::{Order, Progress};
 use lockclock::runtime::{self, Deadline};
@@ -77,7 +77,7 @@ pub struct Manner {
 }
 
 pub fn start() {
-    runtime::around_actions(delivery::adopt_mains_action, delivery::tell_main_of_handler);
+    runtime::around_actions(shared_actions::adopt_mains, shared_actions::tell_of_handler);
     halt::start(|order, absent| conduct(order, absent, false));
     runtime::on_crash(|| finish(Manner { status: None, flushes_files: false }));
 }
