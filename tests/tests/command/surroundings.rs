@@ -144,3 +144,17 @@ fn a_job_starts_though_all_ports_have_been_claimed() {
         assert!(!beside_claims(16_008, options).0.is_empty());
     }
 }
+
+#[test]
+fn threads_have_different_ids_though_their_machines_deal_the_same() {
+    let (sandbox, (_network, hosts)) = (Sandbox::new(), own_addresses(3));
+    sandbox.compile("tests/programs/threads/own_ids.c", &[]);
+    sandbox.write_key("key", "a secret that is long enough");
+    let start = |index| {
+        sandbox.shell(&format!(
+            "exec unshare --map-current-user --pid --mount-proc --kill-child ./lockclock run --hosts {hosts} --host-index {index} \
+             --key-file key --workers-per-node 8 -- ./own_ids"
+        ))
+    };
+    [0, 1, 2].map(start).into_iter().for_each(|job| _ = job.finish().success());
+}

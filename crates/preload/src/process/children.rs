@@ -10,7 +10,7 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{layout, locales, signals, stack, unlisted_children};
+use crate::base::{layout, locales, signals, stack, stop, unlisted_children};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::remote::mapped;
@@ -18,7 +18,7 @@ use crate::restart::files;
 use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{self, PrivateActions, PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
-use crate::trap::{confinement, delivery, forward, strays};
+use crate::trap::{confinement, delivery, forward, own_entry, strays};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -213,8 +213,29 @@ pub fn signal(call: SystemCall) -> Emulated {
     if is_alone() || runtime::in_handler() {
         return None;
     }
-    let (_, parent) = latest(|&(started, _)| started == child).filter(|&(_, parent)| parent != me())?;
+    let parent = parent_of(child).filter(|&parent| parent != me())?;
     forward::make_in(parent, call).or(Some(Err(Errno::SRCH)))
+}
+
+/// Different machines may deal one id. A thread that has such a child itself means that.
+fn parent_of(child: pid_t) -> Option<WorkerId> {
+    let (_, last) = latest(|&(started, _)| started == child)?;
+    if own_entry::is_child(child) {
+        return Some(me());
+    }
+    let listed = |all: &List<_, MAX_CHILDREN>| {
+        all.iter().filter(|it: &&(pid_t, WorkerId)| it.0 == child).map(|it| it.1).collect()
+    };
+    let mut parents: BTreeSet<_> = PARENTS.glance_at(listed);
+    if parents.len() > 1 {
+        parents.retain(|&it| crate::remote::try_ask(it, own_entry::is_child, child) == Some(true));
+    }
+    if parents.len() > 1 {
+        stop(format_args!(
+            "signalled process {child}, but children on two machines have that id; signal a child in the thread that has started it"
+        ));
+    }
+    parents.pop_first().or(Some(last))
 }
 
 /// Does a `wait4` or `waitid`. If this process has no such child, the other threads' are tried in turn.

@@ -5,7 +5,7 @@ use crate::atomics::{self, spinning};
 use crate::base::context::{MAIN, is_alone, me};
 use crate::base::rights;
 use crate::base::signal_set::Signals;
-use crate::base::signals::HAS_FORMER_ID;
+use crate::base::signals::{HAS_FORMER_ID, mains_process};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service};
 use crate::remote::{coherence, vacancies};
@@ -15,7 +15,7 @@ use crate::synchronisation;
 use crate::trap::sequel::Sequel;
 use crate::trap::{
     attachments, channels, confinement, delivery, first_thread, forward, numbers, own_entry, pointers,
-    record_locks, strays,
+    record_locks, strays, thread_ids,
 };
 use libc::{c_int, ucontext_t};
 use lockclock::runtime;
@@ -116,9 +116,11 @@ fn serve(service: Service, call: SystemCall) -> Emulated {
     None
 }
 
-/// Makes a call whose path is in `/proc`, under the id that the program had before it went back.
+/// Makes a call whose path is in `/proc`, under an id that the program is shown, or had before it went back.
 fn on_former_entry(call: SystemCall) -> Emulated {
-    if HAS_FORMER_ID.get() { own_entry::make_on(call) } else { None }
+    let by_thread = thread_ids::HAS_PREFIX.get().then(thread_ids::shown);
+    let mut ids = by_thread.into_iter().chain(HAS_FORMER_ID.get().then(mains_process));
+    ids.find_map(|id| own_entry::make_on(call, id))
 }
 
 fn read_input(buffer: usize) -> Emulated {

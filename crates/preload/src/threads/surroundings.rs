@@ -6,6 +6,7 @@ use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::signals;
 use crate::services::settings::Settings;
+use crate::trap::thread_ids;
 use crate::trust::company::Role;
 use crate::{atomics, fortran, trust};
 use libc::{c_int, c_long};
@@ -17,6 +18,7 @@ use std::arch::asm;
 pub struct Surroundings {
     settings: Settings,
     mains_process: libc::pid_t,
+    mains_dealer: thread_ids::Dealer,
     has_former_id: bool,
     /// Rounding, traps, and whether tiny numbers are flushed to zero: for the vector unit, and for the x87.
     floating_point: (u32, u16),
@@ -37,6 +39,7 @@ impl Surroundings {
             Self {
                 settings: Settings::capture(),
                 mains_process: signals::mains_process(),
+                mains_dealer: thread_ids::mains_dealer(),
                 has_former_id: signals::HAS_FORMER_ID.get(),
                 floating_point: (vector, x87),
                 fortran: fortran::Options::capture(),
@@ -59,6 +62,7 @@ impl Surroundings {
             asm!("ldmxcsr [{}]", "fnclex", "fldcw [{}]", in(reg) vector, in(reg) x87, options(nostack));
         }
         signals::set_mains_process(self.mains_process);
+        thread_ids::inherit(self.mains_dealer);
         signals::HAS_FORMER_ID.set(self.has_former_id);
     }
 }

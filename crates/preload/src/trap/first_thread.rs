@@ -1,8 +1,9 @@
 //! `main`'s thread has the number of its process, by which programs know it. Here it is that process's second thread, so
-//! it is told the process's number, and the calls that name a thread by that are given its own.
+//! it is told the process's number, and the calls that name a thread by that are given its own. So are those that name another by its
+//! [id](thread_ids).
 
-use super::delivery;
-use crate::base::context::{MAIN, me};
+use super::{delivery, thread_ids};
+use crate::base::context::{MAIN, is_rank, me};
 use crate::base::signal_set::SIGNALS;
 use crate::base::signals::{KNOWS_ITS_ID, Sent, mains_process, own_process, programs_thread};
 use crate::base::system_call::{Emulated, SystemCall};
@@ -21,7 +22,8 @@ pub fn emulate(call: SystemCall) -> Emulated {
             KNOWS_ITS_ID.set(true);
             return Some(Ok(mains_process() as usize));
         }
-        SYS_timer_create if me() == MAIN => return create_timer(call),
+        SYS_gettid => return Some(Ok(thread_ids::own() as usize)),
+        SYS_timer_create => return create_timer(call),
         SYS_tgkill if LIBCS_SIGNALS.contains(&(call.arguments[2] as c_int)) => return None,
         SYS_tgkill | SYS_rt_tgsigqueueinfo if [own_process(), mains_process()].contains(&first) => 1,
         SYS_tkill
@@ -39,9 +41,10 @@ pub fn emulate(call: SystemCall) -> Emulated {
         _ => return None,
     };
     // On another machine, a thread may have that number by chance.
-    if call.arguments[index] as pid_t != mains_process() || programs_thread() == mains_process() {
+    let (named, own) = (call.arguments[index] as pid_t, thread_ids::shown());
+    if named != mains_process() && named != own || named == programs_thread() {
         return None;
-    } else if me() != MAIN {
+    } else if named != own {
         let signal = call.arguments[index + 1] as c_int;
         let is_sent = matches!(call.number, SYS_tkill | SYS_tgkill) && SIGNALS.contains(&signal);
         return is_sent.then(|| delivery::send_to(MAIN, Sent::plain(signal))).map(|()| Ok(0));
@@ -58,11 +61,10 @@ pub fn emulate(call: SystemCall) -> Emulated {
 pub(super) fn create_timer(call: SystemCall) -> Emulated {
     // SAFETY: the call's pointers are null or good.
     let mut event = *unsafe { (call.arguments[1] as *const libc::sigevent).as_ref() }?;
-    (event.sigev_notify == libc::SIGEV_THREAD_ID && event.sigev_notify_thread_id == mains_process()).then(
-        || {
-            event.sigev_notify_thread_id = programs_thread();
-            // SAFETY: it is a whole event, and outlives the call.
-            unsafe { call.with(1, (&raw const event).expose_provenance()) }.make_staged()
-        },
-    )
+    let own = if is_rank() { mains_process() } else { thread_ids::shown() };
+    (event.sigev_notify == libc::SIGEV_THREAD_ID && event.sigev_notify_thread_id == own).then(|| {
+        event.sigev_notify_thread_id = programs_thread();
+        // SAFETY: it is a whole event, and outlives the call.
+        unsafe { call.with(1, (&raw const event).expose_provenance()) }.make_staged()
+    })
 }

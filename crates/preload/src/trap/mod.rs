@@ -26,4 +26,5 @@ pub mod shelter;
 mod signal_waits;
 mod signs;
 pub mod strays;
+pub mod thread_ids;
 pub mod wrappers;

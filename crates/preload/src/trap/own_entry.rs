@@ -1,4 +1,5 @@
-//! A program that has gone back may name its own entry of `/proc` by the process id that it had at first.
+//! A program that has gone back may name its own entry of `/proc` by the process id that it had at first. So may a thread by the
+//! [id](super::thread_ids) that it is shown.
 
 use crate::base::signals::{is_own_thread, mains_process, own_process, programs_thread};
 use crate::base::signature::Argument;
@@ -15,25 +16,26 @@ pub(super) fn is_dealt_again(id: pid_t) -> bool {
     is_own_thread(id) || is_child(id)
 }
 
-pub(super) fn is_child(id: pid_t) -> bool {
+/// Whether this process has such a child, which nobody has waited for.
+pub fn is_child(id: pid_t) -> bool {
     let peek = (WEXITED | WNOHANG | WNOWAIT | __WALL) as usize;
     // SAFETY: it takes no pointer but null.
     let wait = unsafe { SystemCall::new(SYS_waitid, [P_PID as usize, id as usize, 0, peek]) };
     wait.make_raw().is_ok()
 }
 
-/// Does a call on a name below `/proc/ID`.
-pub fn make_on(call: SystemCall) -> Emulated {
+/// Does a call on a name below `/proc`, if that has the id which the program is `shown`.
+pub fn make_on(call: SystemCall, shown: pid_t) -> Emulated {
     let index = call.signature().iter().position(|it| matches!(it, Argument::Pointer(Use::Text)))?;
     let name = call.text(index)?.to_bytes().strip_prefix(b"/proc/")?;
-    let is_first_id = |part: &[u8]| str::from_utf8(part).is_ok_and(|it| it.parse() == Ok(mains_process()));
+    let is_first_id = |part: &[u8]| str::from_utf8(part).is_ok_and(|it| it.parse() == Ok(shown));
     let mut real = [0; MAX_NAME];
     let (mut rest, mut before, mut is_changed) = (&mut real[..MAX_NAME - 1], None, false);
     rest.write_all(b"/proc").ok()?;
     for part in name.split(|&byte| byte == b'/') {
         let id = match before.replace(part) {
-            None => Some(own_process()),
-            Some(b"task") => Some(programs_thread()),
+            None if shown == mains_process() => Some(own_process()),
+            None | Some(b"task") => Some(programs_thread()),
             Some(_) => None,
         };
         match id.filter(|_| is_first_id(part)) {
@@ -43,6 +45,6 @@ pub fn make_on(call: SystemCall) -> Emulated {
         .ok()?;
     }
     // SAFETY: the name ends with a zero, and outlives the call.
-    (is_changed && !is_dealt_again(mains_process()))
+    (is_changed && !is_dealt_again(shown))
         .then(|| unsafe { call.with(index, real.as_ptr().expose_provenance()) }.make_staged())
 }

@@ -1,0 +1,61 @@
+//! Two machines may give their threads the same id. So a thread whose ids are not dealt with `main`'s is shown its own with its node's
+//! number above it, where no real id has a bit.
+
+use crate::base::context::{Flag, MAIN, ProcessWide, me};
+use crate::base::signals::{mains_process, programs_thread};
+use crate::remote::{self, coherence::caches};
+use libc::pid_t;
+use lockclock::runtime;
+use lockclock_sys::clock;
+use std::sync::OnceLock;
+
+/// Linux deals no id with more.
+const REAL_BITS: u32 = 22;
+const MAX_PREFIX: pid_t = pid_t::MAX >> REAL_BITS;
+
+/// A running kernel, and one of its process namespaces.
+pub type Dealer = (u64, u64);
+
+/// Whether this thread has been shown such an id.
+pub static HAS_PREFIX: Flag = Flag::new();
+static MAINS_DEALER: OnceLock<Dealer> = OnceLock::new();
+/// What is above the real id, with the count of this process's moves when that was found.
+static PREFIX: ProcessWide<Option<(u32, pid_t)>> = ProcessWide::new(None);
+
+fn own_dealer() -> Dealer {
+    let look = || (caches::machine(), rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |it| it.st_ino));
+    runtime::on_private_stack(move || runtime::privately(look))
+}
+
+/// For a thread's creator.
+pub fn mains_dealer() -> Dealer {
+    *MAINS_DEALER.get_or_init(own_dealer)
+}
+
+pub fn inherit(mains: Dealer) {
+    MAINS_DEALER.get_or_init(|| mains);
+}
+
+/// What `gettid` gives the program.
+pub fn own() -> pid_t {
+    if me() != MAIN && PREFIX.with(|known| known.is_none_or(|it| it.0 != clock::moves())) {
+        let prefix = if own_dealer() == mains_dealer() {
+            Some(0)
+        } else if runtime::in_handler() && !runtime::handlers::may_call() {
+            None
+        } else {
+            runtime::privately(|| remote::locate(me())).map(|it| pid_t::from(it.node.slot.0) % MAX_PREFIX + 1)
+        };
+        PREFIX.with(|known| *known = prefix.map(|it| (clock::moves(), it)).or(*known));
+        HAS_PREFIX.set(HAS_PREFIX.get() || prefix > Some(0));
+    }
+    shown()
+}
+
+/// The same, as far as the program has been told.
+pub fn shown() -> pid_t {
+    match me() {
+        MAIN => mains_process(),
+        _ => PREFIX.with(|known| known.map_or(0, |it| it.1)) << REAL_BITS | programs_thread(),
+    }
+}
