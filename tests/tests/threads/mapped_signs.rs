@@ -68,3 +68,13 @@ fn a_strict_jobs_buffered_lines_keep_their_order_and_follow_their_stores() {
     follows_other_threads_stores(&sandbox, &[""]);
     assert_eq!(signs_taken(&sandbox, "", "print 1 0"), "100000\n");
 }
+
+#[test]
+fn a_large_mapping_shows_anothers_write_amid_a_quick_succession_of_locks() {
+    let sandbox = super::Program::new("lock_file.c").sandbox;
+    sandbox.shell("head -c 64M /dev/zero > table").finish().success();
+    let job = sandbox.start("run -- ./lock_file");
+    job.eventually("the locks", || job.stderr().contains("ready\n").then_some(()));
+    sandbox.shell("printf x 1<> table; : > written").finish().success();
+    job.finish().success();
+}

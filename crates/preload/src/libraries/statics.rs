@@ -119,6 +119,29 @@ entries! {
     Terminal: name, command, kind, window, comment;
 }
 
+/// C's `aliasent`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Alias {
+    name: *mut c_char,
+    count: usize,
+    members: *mut *mut c_char,
+    is_local: c_int,
+}
+
+#[allow(clippy::undocumented_unsafe_blocks)]
+impl Outcome for Alias {
+    unsafe fn share_parts(&mut self) {
+        unsafe {
+            let members = (0..self.count).map(|index| *self.members.add(index));
+            let mut ended = Vec::from_iter(members.chain([std::ptr::null_mut()]));
+            self.members = ended.as_mut_ptr();
+            share_list(&mut self.members, |text| share_text(text));
+            share_text(&mut self.name);
+        }
+    }
+}
+
 /// C's `sgrp`.
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -270,6 +293,7 @@ interposers! {
     fn [getsgnam, getsgent, fgetsgent, sgetsgent](key: usize) -> *mut ShadowGroup as real where in_program() => copied(real, key);
     fn [getfsent, getfsfile, getfsspec](key: usize) -> *mut FileSystem as real where in_program() => copied(real, key);
     fn [getttyent, getttynam](key: usize) -> *mut Terminal as real where in_program() => copied(real, key);
+    fn [getaliasent, getaliasbyname](key: usize) -> *mut Alias as real where in_program() => copied(real, key);
     fn [getmntent](file: usize) -> *mut mntent as real where in_program() => copied(real, file);
     fn [ether_aton](text: usize) -> *mut [c_char; 6] as real where in_program() => copied(real, text);
     fn [getutent, getutid, getutline, getutxent, getutxid, getutxline](key: usize) -> *mut libc::utmpx as real

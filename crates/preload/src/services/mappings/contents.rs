@@ -114,7 +114,7 @@ impl Window {
         parts.iter().flat_map(|part| self.runs.shown(part)).for_each(|run| unsaved::list(&run));
         let changed = Vec::from_iter(parts.iter().flat_map(|part| self.changed(part)));
         if (!changed.is_empty() || occasion == Occasion::Syncing)
-            && let Err(error) = self.write(&changed, &foreign, occasion)
+            && let Err(error) = self.keeping_stamp(|it| it.write(&changed, &foreign, occasion))
         {
             stop(format_args!(
                 "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
@@ -228,6 +228,9 @@ impl Window {
         if self.state.is_view {
             return;
         }
+        if matches!(writer, Writer::Program(_)) {
+            self.renew_stamp();
+        }
         match (self.read_again(&part, writer), writer) {
             (Ok(()), _) | (Err(Errno::NOENT), Writer::Other) => {}
             (Err(error), _) => {
@@ -252,6 +255,7 @@ impl Window {
                 None => copy_changed(&now, contents),
                 Some(twin) if now == twin => {}
                 Some(twin) => {
+                    self.state.finds += 1;
                     for at in (0..now.len()).filter(|&at| now[at] != twin[at]) {
                         if matches!(writer, Writer::Other) && contents[at] != twin[at] {
                             self.refuse_rival(offset + at as u64);

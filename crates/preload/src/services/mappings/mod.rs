@@ -32,6 +32,7 @@ mod reach;
 mod runs;
 mod scratch;
 pub mod signs;
+mod stamps;
 pub mod transfers;
 pub mod unsaved;
 pub mod unseen;

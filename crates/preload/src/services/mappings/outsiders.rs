@@ -40,7 +40,7 @@ const PASSES_IN_BURST: u32 = 8;
 const RESTS_BETWEEN_BURSTS: u32 = 200;
 /// A file's first bytes often announce the rest to readers that hold no lock, so before a lock or a sign they are written last.
 pub(super) const HEAD_BYTES: u64 = 128;
-const ALL: Range<u64> = 0..u64::MAX;
+pub(super) const ALL: Range<u64> = 0..u64::MAX;
 
 /// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
 pub fn may_share() -> bool {

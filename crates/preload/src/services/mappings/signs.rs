@@ -4,10 +4,11 @@
 //! They catch up after a call by which the program may have been given one.
 //!
 //! A write-back looks only at the blocks whose [tripwires](lockclock_sys::image::Tripwires) say that they may have changed since this thread's last.
-//! If there are none, it makes no call. Catching up is a pass over the whole file, so for large ones it has a [`Budget`].
+//! If there are none, it makes no call. Catching up is a pass over the whole file, so for large ones it has a [`Budget`],
+//! beyond which it is done only if the file [seems changed](super::stamps).
 
 use super::contents::{Occasion, Writer};
-use super::outsiders::{HEAD_BYTES, SMALL_BYTES, beside_watch};
+use super::outsiders::{ALL, HEAD_BYTES, SMALL_BYTES, beside_watch};
 use super::publish_quietly;
 use super::runs::clamp;
 use super::windows::{Window, for_each, may_fill};
@@ -223,12 +224,12 @@ fn catch_up() {
             return;
         } else if let Some(rest) = room.checked_sub(bytes) {
             room = rest;
-        } else if permits && watcher.is_none() {
+            beside_watch(window, Window::catch_up_with_others);
+        } else if watcher.is_none() && (permits || window.locked(|it| it.seems_changed())) {
             has_large = true;
-        } else {
-            return;
+            let pass = |it: &mut Window| it.stamping(|it| it.catch_up(&ALL, Writer::Other));
+            beside_watch(window, |window| (window.settle(), window.locked(pass)).1);
         }
-        beside_watch(window, Window::catch_up_with_others);
     };
     runtime::privately(|| for_each(Mapped::is_copy, visit));
     if has_large {

@@ -74,6 +74,11 @@ pub struct State {
     /// How many calls the program has made on the file, and how often the runtime has used it.
     pub calls: u64,
     pub passes: u64,
+    /// How often a pass has found that the file has changed.
+    pub finds: u64,
+    /// Its [stamp](super::stamps) when it was last known to have no news, and whether it has had some with the same stamp.
+    pub stamp: Option<super::access::Stamp>,
+    pub changes_unstamped: bool,
 }
 
 /// A [`Trail`] in shared memory.
