@@ -30,6 +30,9 @@ static void *take(void *way) {
     char line[9];
     ualarm(50000, 50000);
     if (!strcmp(way, "flockfile")) flockfile(lines), funlockfile(lines);
+    if (!strcmp(way, "fputs")) fputs("li", lines), fputs("ve", lines), rewind(lines);
+    if (!strcmp(way, "fprintf")) fprintf(lines, "%.2s%s", "lid", "ve"), rewind(lines);
+    if (!strcmp(way, "fseek")) fseek(lines, 2, SEEK_CUR), fputc('v', lines), rewind(lines);
     fputs(fgets(line, sizeof line, lines) ? line : "none", stdout);
     ualarm(0, 0);
     return NULL;

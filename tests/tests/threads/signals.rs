@@ -244,3 +244,11 @@ fn siginterrupt_changes_the_action_and_later_ones() {
 fn a_thread_that_keeps_setting_a_handler_asks_nobody_and_still_sees_changes() {
     Program::new("actions.c").compare("--link 10ms", "repeat").success();
 }
+
+#[test]
+fn a_handler_runs_while_its_thread_waits_to_write_to_a_stream() {
+    let sandbox = with_stream_timeout();
+    for way in ["fputs", "fprintf", "fseek"] {
+        assert_eq!(sandbox.run(&format!("run -- ./stream_timeout {way}")).success(), "live\n");
+    }
+}

@@ -138,13 +138,14 @@ pub fn gathering(stream: *mut FILE, call: impl FnOnce() -> c_int) -> c_int {
         std::mem::replace(&mut proxy.is_gathering, true)
     });
     let result = call();
-    let sent = proxy::with(stream.addr(), |proxy| {
+    let ((), sent) = proxy::repeating(stream.addr(), |proxy, may_be_repeated| {
         (proxy.depth, proxy.is_gathering) = (proxy.depth - 1, was_gathering);
-        let sent = proxy.send_gathered();
+        let sent = proxy.send_gathered(may_be_repeated);
+        proxy.depth += usize::from(sent == Err(libc::ERESTART));
         if proxy.depth == 0 && proxy.is_locked {
             proxy.settle();
         }
-        sent
+        ((), sent)
     });
     sent.map_or_else(fail, |()| result)
 }
@@ -173,7 +174,7 @@ pub fn read_foreign(stream: *mut FILE, mut rest: &mut [u8]) -> usize {
 }
 
 pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_int> {
-    proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.visit(operation).0).1)
+    proxy::repeating(stream.addr(), |proxy, may| (proxy.drain(), proxy.try_visit(operation, may).0)).1
 }
 
 fn apply(stream: *mut FILE, operation: Operation) -> c_int {

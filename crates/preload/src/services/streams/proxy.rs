@@ -148,6 +148,20 @@ pub(super) fn with<R>(stream: usize, work: impl FnOnce(&mut Proxy) -> R) -> R {
     })
 }
 
+/// The same, again and again while it gives `ERESTART`. It is told whether it may, which is so if handlers can run in between.
+pub(super) fn repeating<T, R>(
+    stream: usize,
+    work: impl Fn(&mut Proxy, bool) -> (T, Result<R, c_int>),
+) -> (T, Result<R, c_int>) {
+    let mut may_be_repeated = true;
+    loop {
+        match with(stream, |proxy| work(proxy, may_be_repeated)) {
+            (_, Err(libc::ERESTART)) => may_be_repeated = !signals::is_signalled(),
+            outcome => return outcome,
+        }
+    }
+}
+
 fn streams() -> Vec<usize> {
     PROXIES.with(|proxies| proxies.keys().copied().collect())
 }
@@ -221,7 +235,8 @@ impl Proxy {
         (self.depth, self.is_locked, self.real.flags) = (0, false, *self.flags());
     }
 
-    fn pack(&mut self, operation: Operation, flags: c_int) -> Visit {
+    fn pack(&mut self, operation: Operation, flags: c_int, may_be_repeated: bool) -> Visit {
+        let may_be_repeated = may_be_repeated && self.ahead.is_empty();
         let (cleared, raised) = (self.real.flags & !flags & STATUS, flags & !self.real.flags & STATUS);
         let unread = Vec::from(std::mem::take(&mut self.ahead)).into();
         self.is_locked = self.depth > 0;
@@ -229,6 +244,7 @@ impl Proxy {
         let is_wide = unsafe { fields(self.stream) }.orientation > 0;
         Visit {
             is_wide,
+            may_be_repeated,
             is_mapped: self.is_mapped,
             stream: self.stream,
             cleared,
@@ -241,12 +257,25 @@ impl Proxy {
 
     /// Has the real stream catch up with this one, and then do `operation`. Gives its result, and what it has read.
     pub fn visit(&mut self, operation: Operation) -> (Result<i64, c_int>, Vec<u8>) {
+        let is_repeated = matches!(operation, Operation::Lock | Operation::Read(_) | Operation::ReadAhead);
+        self.try_visit(operation, is_repeated)
+    }
+
+    /// The same. If it `may_be_repeated`, it gives `ERESTART` when that is to be done once the handlers have run.
+    pub fn try_visit(
+        &mut self,
+        operation: Operation,
+        may_be_repeated: bool,
+    ) -> (Result<i64, c_int>, Vec<u8>) {
         let gathered = std::mem::take(&mut self.gathered);
-        let (report, read) = self.exchange(&gathered, operation);
+        let (report, read) = self.exchange(&gathered, operation, may_be_repeated);
+        if report.result == Err(libc::ERESTART) {
+            self.gathered = gathered;
+        }
         (report.result, read)
     }
 
-    fn exchange(&mut self, written: &[u8], operation: Operation) -> (Report, Vec<u8>) {
+    fn exchange(&mut self, written: &[u8], operation: Operation, may_be_repeated: bool) -> (Report, Vec<u8>) {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
         if self.real.is_output && !reads {
             (neighbours().flush_output)();
@@ -254,7 +283,7 @@ impl Proxy {
         if self.real.is_channel && !reads {
             synchronisation::publish_in_passing();
         }
-        let visit = self.pack(operation, *self.flags());
+        let visit = self.pack(operation, *self.flags(), may_be_repeated);
         let (report, read) =
             remote::ask_with(self.owner, Visit::run, visit, &[written], signals::is_signalled).unwrap_or((
                 Report { result: Err(libc::EIO), taken: 0, flags: FAILED, flushed: None },
@@ -295,18 +324,22 @@ impl Proxy {
     }
 
     /// Gives how many of the bytes were taken, and the error if that is not all.
-    fn write(&mut self, bytes: &[u8]) -> (usize, Result<(), c_int>) {
+    fn write(&mut self, bytes: &[u8], may_be_repeated: bool) -> (usize, Result<(), c_int>) {
         if !self.is_gathering {
-            let report = self.exchange(bytes, Operation::Nothing).0;
+            let report = self.exchange(bytes, Operation::Nothing, may_be_repeated).0;
             return (report.taken, report.result.map(drop));
         }
         self.gathered.extend_from_slice(bytes);
-        let result = if self.gathered.len() < MAX_GATHERED { Ok(()) } else { self.send_gathered() };
+        let result = if self.gathered.len() < MAX_GATHERED { Ok(()) } else { self.send_gathered(false) };
         (result.map_or(0, |()| bytes.len()), result)
     }
 
-    pub fn send_gathered(&mut self) -> Result<(), c_int> {
-        if self.gathered.is_empty() { Ok(()) } else { self.visit(Operation::Nothing).0.map(drop) }
+    pub fn send_gathered(&mut self, may_be_repeated: bool) -> Result<(), c_int> {
+        if self.gathered.is_empty() {
+            Ok(())
+        } else {
+            self.try_visit(Operation::Nothing, may_be_repeated).0.map(drop)
+        }
     }
 }
 
@@ -344,7 +377,7 @@ unsafe extern "C" fn write(stream: usize, bytes: *const u8, count: usize) -> isi
     // SAFETY: libc passes that many bytes.
     let bytes = unsafe { std::slice::from_raw_parts(bytes, count) };
     (neighbours().before_sign)();
-    let (taken, result) = with(stream, |proxy| proxy.write(bytes));
+    let (taken, result) = repeating(stream, |proxy, may| proxy.write(bytes, may));
     if let Err(error) = result {
         fail(error);
     }

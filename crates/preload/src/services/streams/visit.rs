@@ -35,6 +35,8 @@ pub struct Visit {
     /// Bytes that were read ahead or pushed back, and are to be read again.
     pub unread: ByteBuf,
     pub operation: Operation,
+    /// Whether it may give `ERESTART`, and do nothing, if a signal ends its wait for the lock.
+    pub may_be_repeated: bool,
     /// Whether to go on holding the lock.
     pub keeps_lock: bool,
     /// Whether the caller makes wide characters of what it reads, so that the stream must not become one of bytes.
@@ -136,13 +138,9 @@ impl Visit {
         // SAFETY: it is open, and the program does not close a stream that another thread is using.
         unsafe {
             if !LOCKED.with_borrow_mut(|locked| locked.0.remove(&self.stream)) {
-                let is_empty =
-                    written.is_empty() && self.unread.is_empty() && self.cleared | self.raised == 0;
                 let refusal = match self.operation {
                     Operation::Try => (ftrylockfile(stream) != 0).then_some(libc::EBUSY),
-                    Operation::Lock | Operation::Read(_) | Operation::ReadAhead if is_empty => {
-                        (!lock_interruptibly(stream)).then_some(libc::ERESTART)
-                    }
+                    _ if self.may_be_repeated => (!lock_interruptibly(stream)).then_some(libc::ERESTART),
                     _ => (flockfile(stream), None).1,
                 };
                 if let Some(error) = refusal {
