@@ -8,6 +8,7 @@ use crate::base::context::{IS_DEPUTY, MAIN, me};
 use crate::base::rights;
 use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, coherence, descriptors};
+use crate::services::output;
 use crate::trap::{dispatch, strays};
 use lockclock::next;
 use lockclock::runtime::{self, mail};
@@ -93,6 +94,8 @@ impl Deputy {
             // SAFETY: it takes no pointer.
             own.get_or_init(|| unsafe { next!(fn pthread_self() -> libc::pthread_t)() });
             serve(ToCaller { caller, queue });
+            // Nobody is left to be told of an error.
+            _ = output::free_floor();
             dispatch::stop_watching();
         });
         Self { pieces, thread }
