@@ -7,6 +7,7 @@ use crate::base::{cuts, outer_sections, stack};
 use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
+use crate::trap::delivery;
 use crate::{atomics, heap, locks};
 use lockclock_protocol::call::Call;
 
@@ -51,6 +52,7 @@ fn after() {
     mappings::deferred::after_call();
     mappings::take_back_the_deads();
     heap::after();
+    delivery::echo();
 }
 
 /// The part that can be done in the middle of a function on a stream.

@@ -252,3 +252,15 @@ fn a_handler_runs_while_its_thread_waits_to_write_to_a_stream() {
         assert_eq!(sandbox.run(&format!("run -- ./stream_timeout {way}")).success(), "live\n");
     }
 }
+
+#[test]
+fn an_alarm_that_main_has_blocked_outlives_the_thread_that_has_set_it() {
+    Program::new("outlived_signals.c").run("--on-failure continue --failure-timeout 60s", "alarm").success();
+}
+
+#[test]
+fn a_signal_from_within_a_section_that_may_be_discarded_wakes_main() {
+    Program::new("outlived_signals.c")
+        .run("--on-failure continue --failure-timeout 60s", "section")
+        .success();
+}

@@ -73,7 +73,7 @@ pub use notes::note;
 pub use overruns::{forget_skipped, skipped_periods};
 pub use own_time::own_time;
 pub use signals::{
-    action_of, adopt_thread, around_actions, deferred_fatal, die, divert_termination, fatal_request,
+    ECHO, action_of, adopt_thread, around_actions, deferred_fatal, die, divert_termination, fatal_request,
     held_off, in_handler, interrupt_call, is_in_handler, is_on_handlers_stack, keep_sigsys,
     may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,
     reserve_signal, signals_relayed, take_handled,

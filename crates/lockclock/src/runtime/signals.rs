@@ -471,7 +471,8 @@ pub(crate) fn note_step(step: Step, is_for: impl Fn(c_int) -> bool) {
 /// Whether a signal is a duplicate, is ignored or withheld for now, or has come before the program and finds no handler.
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
-    Header::of(info).is(Mark::Early) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
+    (is_echo(info) || Header::of(info).is(Mark::Early))
+        && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
         || !user_signals::admit(info) | user_signals::ignore(info.si_signo)
         || user_signals::withhold(info)
 }
@@ -512,10 +513,22 @@ pub fn die(signal: c_int) {
     });
 }
 
+/// The value of a queued signal whose handler has run in another thread. It only ends a sleep, as that handler would have.
+pub const ECHO: usize = usize::from_le_bytes(*b"lc:echo!");
+
+fn is_echo(info: &siginfo_t) -> bool {
+    // SAFETY: a queued signal has a value.
+    info.si_code == libc::SI_QUEUE && unsafe { info.si_value() }.sival_ptr.addr() == ECHO
+}
+
 /// Calls the program's handler. False if it has none.
 fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> bool {
     let action = action_of(signal);
-    if !has_handler(&action) {
+    // SAFETY: the kernel passes it.
+    if is_echo(unsafe { &*info }) {
+        run(&|| ());
+        return true;
+    } else if !has_handler(&action) {
         return false;
     }
     HANDLED.fetch_or(1 << (signal - 1), Relaxed);

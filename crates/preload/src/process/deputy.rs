@@ -68,6 +68,7 @@ fn deal_requests() {
             deputies.remove(&caller.worker).inspect(Deputy::interrupt);
             strays::forget(caller.worker);
             coherence::forget(caller.worker);
+            super::timers::inherit_from(caller.worker);
             continue;
         };
         if Kind::of(&bytes) == Kind::Note {

@@ -2,7 +2,7 @@
 //!
 //! A timer runs in the process of the thread that has set or made it, and its signal goes to that thread. The program has one
 //! real-time interval timer, so whoever sets that first takes it from the thread that had it. If the job outlives its threads, that stays with `main`,
-//! unless `main` has blocked its signal.
+//! unless `main` has blocked its signal. Then `main`'s process is told of each setting, and goes on with the timer if its keeper dies.
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, MAIN, ProcessWide, is_alone, me};
@@ -37,6 +37,9 @@ static LASTING: ProcessWide<Vec<c_int>> = ProcessWide::new(Vec::new());
 static HAS_TAKEN: Flag = Flag::new();
 static HAS_LOST: Flag = Flag::new();
 
+/// In `main`'s process: the last setting of a keeper that may die, and when that was made.
+static BEQUEST: ProcessWide<Option<(WorkerId, Times, Duration)>> = ProcessWide::new(None);
+
 /// Does a call that is about one of the program's timers, unless that is plainly this process's.
 pub fn emulate(call: SystemCall) -> Emulated {
     use libc::*;
@@ -63,9 +66,11 @@ pub fn emulate(call: SystemCall) -> Emulated {
                 return set_in_main(call);
             }
             take_over();
-            None
+            set_and_bequeath(call)
         }
-        SYS_getitimer if is_real && !is_keeper() => forward::make_in(KEEPER.with(|keeper| *keeper), call),
+        SYS_alarm | SYS_setitimer if is_real || call.number == SYS_alarm => set_and_bequeath(call),
+        SYS_getitimer if is_real && !is_keeper() => forward::make_in(KEEPER.with(|keeper| *keeper), call)
+            .or_else(|| (me() != MAIN).then(|| forward::make_in(MAIN, call))?),
         SYS_timer_create if me() != MAIN => Some(create(call)),
         SYS_timer_settime | SYS_timer_gettime | SYS_timer_delete => on_timer(call),
         _ => None,
@@ -102,7 +107,38 @@ fn give_up((): ()) -> Times {
     to_set_again(swap(Times::default()))
 }
 
+/// Sets the timer of a keeper that the job may outlive.
+fn set_and_bequeath(call: SystemCall) -> Emulated {
+    if me() == MAIN || !lockclock::runtime::welcome().job.outlives_workers() {
+        return None;
+    }
+    let times = match call.number {
+        libc::SYS_alarm => [0, 0, call.arguments[0] as u32 as usize, 0],
+        _ => call.words(1).unwrap_or_default(),
+    };
+    let note = |(keeper, times)| BEQUEST.with(|it| *it = Some((keeper, times, clock::now())));
+    // A handler that winds a fast timer up again could not afford the RPC.
+    let result = call.make_staged();
+    if result.is_ok() && !(lockclock::runtime::in_handler() && times[2] == 0 && times[3] > 0) {
+        remote::try_ask(MAIN, note, (me(), times));
+    }
+    Some(result)
+}
+
+/// To be told when a thread's process has gone. If that had the timer, it goes on here.
+pub fn inherit_from(dead: WorkerId) {
+    let Some((_, times, set_at)) = BEQUEST.with(|it| it.take_if(|it| it.0 == dead)) else { return };
+    let [period, first] = [0, 2].map(|at| times[at] as u128 * 1_000_000 + times[at + 1] as u128);
+    let left = match clock::now().saturating_sub(set_at).as_micros() {
+        passed if passed < first => first - passed,
+        passed if first > 0 && period > 0 => period - (passed - first) % period,
+        _ => 0,
+    };
+    receive([times[0], times[1], (left / 1_000_000) as usize, (left % 1_000_000) as usize]);
+}
+
 fn receive(times: Times) {
+    BEQUEST.with(|it| *it = None);
     HAS_TAKEN.set(true);
     swap(times);
 }
@@ -126,7 +162,9 @@ fn set_in_main(call: SystemCall) -> Emulated {
 fn take_over() {
     strays::expect(libc::SIGALRM);
     KEEPER.with(|keeper| {
-        let times = remote::try_ask(std::mem::replace(keeper, me()), give_up, ());
+        let former = std::mem::replace(keeper, me());
+        let from_heir = || remote::try_ask(MAIN, |former| (inherit_from(former), give_up(())).1, former);
+        let times = remote::try_ask(former, give_up, ()).or_else(from_heir);
         receive(times.unwrap_or_default());
     });
 }

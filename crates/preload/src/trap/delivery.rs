@@ -36,6 +36,8 @@ static AWAITED: AtomicU64 = AtomicU64::new(0);
 static POLLED_FOR: AtomicU64 = AtomicU64::new(0);
 /// What it has blocked, apart from the masks of its waits.
 static USUAL_MASK: AtomicU64 = AtomicU64::new(0);
+/// Those that are to be [echoed](echo).
+static ECHOES: AtomicU64 = AtomicU64::new(0);
 static MAY_READ: Flag = Flag::new();
 
 /// Says which those are, until the thread next changes its mask or returns from a handler.
@@ -202,13 +204,12 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
     let (only, is_blocked) = (Signals(0).with(signal), Signals::blocked().has(signal));
     // Linux prefers `main`, and programs wake it so. But a deputy could take the signal of a trap there, since nobody blocks that. And
     // a handler there would wait for what the sender's section holds back.
-    let is_for_main = || {
-        Signals::ALL_BUT_TRAPS.has(signal)
-            && wanted_of(only).has(signal)
-            && commons::may_publish()
-            && remote::try_ask(MAIN, accepts, signal) == Some(true)
-    };
-    if !is_blocked && !is_for_main() {
+    let is_for_main = !is_blocked
+        && Signals::ALL_BUT_TRAPS.has(signal)
+        && wanted_of(only).has(signal)
+        && remote::try_ask(MAIN, accepts, signal) == Some(true);
+    if !is_blocked && !(is_for_main && commons::may_publish()) {
+        ECHOES.fetch_or(if is_for_main { only.0 } else { 0 }, Relaxed);
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));
     }
@@ -224,6 +225,22 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
         }
     }
     Some(Ok(0))
+}
+
+/// To be called after each synchronisation. Once its section is over, wakes `main` for the signals that this thread has handled in its place.
+pub fn echo() {
+    if ECHOES.load(Relaxed) == 0 || !commons::may_publish() {
+        return;
+    }
+    let owed = Signals(ECHOES.swap(0, Relaxed));
+    let wake = |signal| {
+        runtime::handlers::expect_news();
+        if is_unblocked(signal) {
+            Sent { value: Some(runtime::ECHO), ..Sent::plain(signal) }.deliver(Some(programs_thread()));
+        }
+    };
+    synchronisation::publish_in_passing();
+    SIGNALS.filter(|&it| owed.has(it)).for_each(|signal| _ = remote::try_ask(MAIN, wake, signal));
 }
 
 /// The threads that are alive, as far as this node has heard, `main` first.
