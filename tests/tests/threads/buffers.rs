@@ -11,5 +11,5 @@ fn a_stream_has_the_buffer_that_setvbuf_gives_it() {
 
 #[test]
 fn a_row_within_flockfile_stays_whole_though_its_thread_stores_to_an_atomic() {
-    Program::new("locked_rows.c").compare("", "").success();
+    super::Program::new("locked_rows.c").compare("", "").success();
 }

@@ -5,7 +5,7 @@ use libc::{SIGBUS, SIGSEGV, c_int, sigset_t};
 use std::mem::zeroed;
 
 /// One more than the highest signal.
-pub(super) const SIGNALS: usize = 65;
+pub(crate) const SIGNALS: usize = 65;
 pub(crate) const FAULTS: [c_int; 2] = [SIGSEGV, SIGBUS];
 
 pub(super) fn change_mask(how: c_int, signals: impl IntoIterator<Item = c_int>) -> sigset_t {

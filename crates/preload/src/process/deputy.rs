@@ -6,6 +6,8 @@
 
 use crate::base::context::{IS_DEPUTY, MAIN, me};
 use crate::base::rights;
+use crate::base::signal_set::Signals;
+use crate::base::signals::{own_process, own_thread, programs_thread};
 use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, coherence, descriptors};
 use crate::services::output;
@@ -14,6 +16,7 @@ use lockclock::next;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_sys::tasks;
+use lockclock_sys::user_signal::ENDING;
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
@@ -55,9 +58,21 @@ fn spawn(work: impl FnOnce() + Send + 'static) {
     let start = tasks::starter(run);
     let attempt =
         || start(Builder::new().stack_size(STACK_BYTES)).inspect_err(|_| rights::blame_limit_on_memory());
-    if let Err(error) = tasks::insist(attempt) {
+    if let Err(error) = insist(attempt) {
         runtime::fatal(format_args!("cannot start a thread: {error}"));
     }
+}
+
+/// Waits for a free process, as [`tasks::insist`] does. Until `main` has begun, no thread would take a signal that asks for an end.
+pub(super) fn insist<T>(mut attempt: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
+    let is_starting = me() == MAIN && [programs_thread(), own_process()].contains(&own_thread());
+    tasks::insist(|| {
+        attempt().inspect_err(|_| {
+            let is_fatal =
+                |&it: &_| Signals::pending().has(it) && runtime::action_of(it).sa_sigaction == libc::SIG_DFL;
+            ENDING.into_iter().filter(|_| is_starting).filter(is_fatal).for_each(runtime::die);
+        })
+    })
 }
 
 fn deal_requests() {

@@ -48,9 +48,11 @@ pub fn run(launch: Launch) -> ! {
     unsafe {
         libc::pthread_attr_init(attributes.as_mut_ptr());
         libc::pthread_attr_setstack(attributes.as_mut_ptr(), stack.start as _, stack.len());
-        if let error @ 1.. = create(&mut thread, attributes.as_ptr(), enter, &launch) {
-            stop(format_args!("cannot start: {}", std::io::Error::from_raw_os_error(error)));
-        }
+        let attempt = || match create(&mut thread, attributes.as_ptr(), enter, &launch) {
+            0 => Ok(()),
+            error => Err(std::io::Error::from_raw_os_error(error)),
+        };
+        deputy::insist(attempt).unwrap_or_else(|error| stop(format_args!("cannot start: {error}")));
         next!(fn pthread_join(pthread_t, *mut *mut c_void) -> c_int)(thread, &mut value);
     }
     crate::openmp::dismiss_all();

@@ -114,7 +114,7 @@ fn set_and_bequeath(call: SystemCall) -> Emulated {
     }
     let times = match call.number {
         libc::SYS_alarm => [0, 0, call.arguments[0] as u32 as usize, 0],
-        _ => call.words(1).unwrap_or_default(),
+        _ => call.words::<4>(1).unwrap_or_default().map(|word| word as usize),
     };
     let note = |(keeper, times)| BEQUEST.with(|it| *it = Some((keeper, times, clock::now())));
     // A handler that winds a fast timer up again could not afford the RPC.

@@ -44,7 +44,8 @@ pub fn own() -> pid_t {
         } else if runtime::in_handler() && !runtime::handlers::may_call() {
             None
         } else {
-            runtime::privately(|| remote::locate(me())).map(|it| pid_t::from(it.node.slot.0) % MAX_PREFIX + 1)
+            runtime::privately(|| remote::locate(me()))
+                .map(|it| (it.node.0 as pid_t).rem_euclid(MAX_PREFIX) + 1)
         };
         PREFIX.with(|known| *known = prefix.map(|it| (clock::moves(), it)).or(*known));
         HAS_PREFIX.set(HAS_PREFIX.get() || prefix > Some(0));

@@ -14,7 +14,7 @@
 //!
 //! Nobody waits for ever: a call that keeps a token waits only for the server, and recalls are answered by threads of the runtime's.
 
-mod caches;
+pub mod caches;
 mod calls;
 mod devices;
 mod holder;
