@@ -51,6 +51,8 @@ int main(int count, char **words) {
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, NULL);
     flockfile(lines);
     pthread_create(&thread, NULL, take, words[1]);
+    sigset_t alarms;
+    sigemptyset(&alarms), sigaddset(&alarms, SIGALRM), pthread_sigmask(SIG_BLOCK, &alarms, NULL);
     while (access("ticked", F_OK)) usleep(10000);
     funlockfile(lines);
     return pthread_join(thread, NULL) || rmdir("ticked");

@@ -249,7 +249,10 @@ impl Kept {
     ) {
         self.follows.get_or_insert(interval);
         for (&id, worker) in workers.all.iter().filter(|&(&id, _)| is_receiver(term, id)) {
-            if let (Phase::Running, Some((pid, _)), Some(_)) = (&worker.phase, &worker.line, worker.thread)
+            // A program that has never begun may be waiting for a free process.
+            let can_take =
+                worker.thread.is_some() || term.incarnation.number == 0 && self.signal.asks_for_end();
+            if let (Phase::Running, Some((pid, _)), true) = (&worker.phase, &worker.line, can_take)
                 && self.only.iter().all(|only| only.contains(&id))
                 && !self.reached.contains(&id)
             {
