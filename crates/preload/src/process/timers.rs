@@ -10,7 +10,7 @@ use crate::base::dispositions::Disposition;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, descriptors};
-use crate::trap::{delivery, forward, processor_timers, strays};
+use crate::trap::{delivery, first_thread, forward, processor_timers, strays};
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::clock;
@@ -198,7 +198,7 @@ pub fn are_any_armed() -> bool {
 }
 
 fn create(call: SystemCall) -> Result<usize, Errno> {
-    call.make_staged()?;
+    first_thread::create_timer(call).unwrap_or_else(|| call.make_staged())?;
     let place = call.arguments[2] as *mut c_int;
     // SAFETY: the kernel has just written the timer's number there.
     let own = unsafe { *place };

@@ -23,7 +23,7 @@ pub fn emulate(call: SystemCall) -> Emulated {
             return Some(Ok(mains_process() as usize));
         }
         SYS_gettid => return Some(Ok(thread_ids::own() as usize)),
-        SYS_timer_create => return create_timer(call),
+        SYS_timer_create if me() == MAIN => return create_timer(call),
         SYS_tgkill if LIBCS_SIGNALS.contains(&(call.arguments[2] as c_int)) => return None,
         SYS_tgkill | SYS_rt_tgsigqueueinfo if [own_process(), mains_process()].contains(&first) => 1,
         SYS_tkill
@@ -58,7 +58,8 @@ pub fn emulate(call: SystemCall) -> Emulated {
     Some(call.make_staged())
 }
 
-pub(super) fn create_timer(call: SystemCall) -> Emulated {
+/// Makes a timer whose signal is for the calling thread, if that is what the call asks.
+pub fn create_timer(call: SystemCall) -> Emulated {
     // SAFETY: the call's pointers are null or good.
     let mut event = *unsafe { (call.arguments[1] as *const libc::sigevent).as_ref() }?;
     let own = if is_rank() { mains_process() } else { thread_ids::shown() };
