@@ -208,7 +208,7 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
         && Signals::ALL_BUT_TRAPS.has(signal)
         && wanted_of(only).has(signal)
         && remote::try_ask(MAIN, accepts, signal) == Some(true);
-    if !is_blocked && !(is_for_main && commons::may_publish()) {
+    if !(is_blocked || is_for_main && commons::may_publish()) {
         ECHOES.fetch_or(if is_for_main { only.0 } else { 0 }, Relaxed);
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));

@@ -222,7 +222,8 @@ fn catch_up() {
         let (bytes, trail, watcher) = window.locked(|it| (it.runs.bytes(), it.trail.get(), it.state.watcher));
         if trail.is_of_removed() && !may_have_children {
             return;
-        } else if let Some(rest) = room.checked_sub(bytes) {
+        }
+        if let Some(rest) = room.checked_sub(bytes) {
             room = rest;
             beside_watch(window, Window::catch_up_with_others);
         } else if watcher.is_none() && (permits || window.locked(|it| it.seems_changed())) {
