@@ -7,7 +7,7 @@
 //! So either the offer finds it unblocked, or it finds the signal.
 
 use super::forwarded::Forwarded;
-use crate::base::context::{Flag, MAIN, in_program, is_alone, is_child, me};
+use crate::base::context::{Flag, MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::signals::{self, Sent, mains_process, own_process, own_thread, programs_thread, raise};
@@ -36,6 +36,8 @@ static AWAITED: AtomicU64 = AtomicU64::new(0);
 static POLLED_FOR: AtomicU64 = AtomicU64::new(0);
 /// What it has blocked, apart from the masks of its waits.
 static USUAL_MASK: AtomicU64 = AtomicU64::new(0);
+/// Those that are to be [echoed](echo).
+static ECHOES: AtomicU64 = AtomicU64::new(0);
 static MAY_READ: Flag = Flag::new();
 
 /// Says which those are, until the thread next changes its mask or returns from a handler.
@@ -82,25 +84,6 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
     deliver(thread, sent);
 }
 
-/// Whether this is another thread than `main`, whose process has the action that counts for this signal.
-fn defers_to_main(signal: c_int) -> bool {
-    // The kernel sends these to the thread that has caused them, and libraries change their handlers around every call.
-    const OWN: [c_int; 11] = {
-        use libc::*;
-        [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGPIPE, SIGXFSZ, SIGCHLD, SIGPROF]
-    };
-    in_program() && !is_child() && me() != MAIN && SIGNALS.contains(&signal) && !OWN.contains(&signal)
-}
-
-/// To be called before this thread is given a signal's action, which it may put back later. Actions need no synchronisation.
-///
-/// A handler that installs itself again could not afford the RPC.
-pub fn adopt_mains_action(signal: c_int) {
-    if defers_to_main(signal) && !runtime::in_handler() {
-        remote::try_ask(MAIN, Disposition::of, signal).into_iter().for_each(Disposition::adopt);
-    }
-}
-
 /// Runs libc's `system`, during which the whole program ignores SIGINT.
 pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
     thread_local! {
@@ -122,22 +105,6 @@ pub fn ignoring_interrupts<R>(system: impl FnOnce() -> R) -> R {
     let (result, has_had_one) = (system(), own.has_had_one());
     runtime::on_private_stack(move || remote::try_ask(MAIN, end, has_had_one));
     result
-}
-
-/// To be told when this thread has changed a signal's handler. One from outside goes to `main`, which may not synchronise before it comes.
-pub fn tell_main_of_handler(signal: c_int) {
-    if !defers_to_main(signal) {
-        return;
-    }
-    if runtime::action_of(signal).sa_sigaction > libc::SIG_IGN && commons::may_publish() {
-        synchronisation::publish_in_passing();
-    }
-    let adopt = |disposition: Disposition| {
-        disposition.adopt();
-        runtime::handlers::expect_news();
-    };
-    // If `main` is gone, so is the job.
-    remote::try_ask(MAIN, adopt, Disposition::of(signal));
 }
 
 fn deliver(thread: WorkerId, sent: Sent) {
@@ -237,13 +204,12 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
     let (only, is_blocked) = (Signals(0).with(signal), Signals::blocked().has(signal));
     // Linux prefers `main`, and programs wake it so. But a deputy could take the signal of a trap there, since nobody blocks that. And
     // a handler there would wait for what the sender's section holds back.
-    let is_for_main = || {
-        Signals::ALL_BUT_TRAPS.has(signal)
-            && wanted_of(only).has(signal)
-            && commons::may_publish()
-            && remote::try_ask(MAIN, accepts, signal) == Some(true)
-    };
-    if !is_blocked && !is_for_main() {
+    let is_for_main = !is_blocked
+        && Signals::ALL_BUT_TRAPS.has(signal)
+        && wanted_of(only).has(signal)
+        && remote::try_ask(MAIN, accepts, signal) == Some(true);
+    if !(is_blocked || is_for_main && commons::may_publish()) {
+        ECHOES.fetch_or(if is_for_main { only.0 } else { 0 }, Relaxed);
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));
     }
@@ -259,6 +225,22 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
         }
     }
     Some(Ok(0))
+}
+
+/// To be called after each synchronisation. Once its section is over, wakes `main` for the signals that this thread has handled in its place.
+pub fn echo() {
+    if ECHOES.load(Relaxed) == 0 || !commons::may_publish() {
+        return;
+    }
+    let owed = Signals(ECHOES.swap(0, Relaxed));
+    let wake = |signal| {
+        runtime::handlers::expect_news();
+        if is_unblocked(signal) {
+            Sent { value: Some(runtime::ECHO), ..Sent::plain(signal) }.deliver(Some(programs_thread()));
+        }
+    };
+    synchronisation::publish_in_passing();
+    SIGNALS.filter(|&it| owed.has(it)).for_each(|signal| _ = remote::try_ask(MAIN, wake, signal));
 }
 
 /// The threads that are alive, as far as this node has heard, `main` first.
