@@ -3,7 +3,7 @@
 //! A *burst* is a run of one thread's calls on one file, between which nothing else has changed that file. Its beginning is in
 //! the log before its first call is made. Its end follows within a few hundredths of a second, unless the machine is lost.
 
-use super::{Birth, Lock, Place};
+use super::{Birth, Lock, Peer, Place};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::SystemTime;
@@ -37,6 +37,18 @@ pub struct Burst {
     /// If it is a single write that another program's may follow at once: an append, or one under such a lock, which passes on as
     /// soon as the worker dies.
     pub exact: Option<ExactWrite>,
+}
+
+impl Burst {
+    /// The id of a warden's burst that has so many before it.
+    pub fn id_of(warden: Peer, earlier: u64) -> u64 {
+        warden.boot.wrapping_add(earlier)
+    }
+
+    /// Whether it is this warden's. Boots are random, and so lie much further apart than any warden can count.
+    pub fn is_of(&self, warden: Peer) -> bool {
+        self.id.wrapping_sub(warden.boot) < 1 << 36
+    }
 }
 
 /// What one write changes.

@@ -120,7 +120,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
         let mut needs_flush = false;
         record(term, |recorder| {
-            let records = recorder.prepare_burst(id, pid, change, writer);
+            let records = recorder.prepare_burst(term.me(), id, pid, change, writer);
             needs_flush = file.is_some_and(|file| recorder.needs_flush(pid, file));
             records
         })?;

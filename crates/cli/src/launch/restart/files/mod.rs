@@ -10,6 +10,7 @@ pub mod caches;
 mod checks;
 pub mod claims;
 mod durable;
+mod fences;
 mod foreign;
 pub mod given;
 pub mod guards;

@@ -10,7 +10,7 @@
 
 use super::look;
 use super::uncopied::{self, Uncopied};
-use lockclock_protocol::restart::{Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
+use lockclock_protocol::restart::{Burst, Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -46,6 +46,10 @@ pub struct Duty {
     pub written: Lengths,
     /// Whether an earlier attempt to go back may have changed its files.
     pub(super) is_begun: bool,
+    /// The disks of its machine.
+    pub(super) disks: u64,
+    /// The bursts that lost machines may still be in.
+    pub(super) in_flight: Vec<Burst>,
 }
 
 enum Owner {
@@ -96,6 +100,19 @@ impl Duty {
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.earliest().into_keys()
     }
+}
+
+/// The bursts that may still write. Each of the `members` has killed its own workers.
+fn in_flight(records: &[Record], members: &[Peer]) -> Vec<Burst> {
+    let mut bursts = BTreeMap::new();
+    for record in records {
+        match record {
+            Record::Writing(burst) if !burst.bytes.is_empty() => _ = bursts.insert(burst.id, &**burst),
+            Record::Wrote(end) => _ = bursts.remove(&end.id),
+            _ => {}
+        }
+    }
+    bursts.into_values().filter(|burst| !members.iter().any(|&it| burst.is_of(it))).cloned().collect()
 }
 
 impl Survey {
@@ -212,6 +229,7 @@ impl Survey {
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
         duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
         duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
+        (duty.disks, duty.in_flight) = (self.me.disks, in_flight(&duty.records, &self.members));
         Ok(duty)
     }
 

@@ -4,12 +4,14 @@
 //! disk before anything is cut off or removed that is not in their way.
 
 use super::aside::{Aside, ChildTimes};
-use super::guards::Guards;
+use super::fences::{self, Replacement};
+use super::guards::{Guards, Wanted};
 use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
 use super::{birth_of, foreign, look, make_private_directory, stash, traits};
+use crate::terminal::say;
 use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -39,6 +41,8 @@ pub struct Undoing<'a> {
     error: Cell<Option<Errno>>,
     /// Whether any has failed or been cut short.
     is_repeated: Cell<bool>,
+    /// The files of which it has said that they cannot be replaced.
+    unfenced: RefCell<BTreeSet<&'a Path>>,
 }
 
 impl<'a> Undoing<'a> {
@@ -55,6 +59,7 @@ impl<'a> Undoing<'a> {
             owners,
             error: Cell::new(None),
             is_repeated: Cell::new(duty.is_begun),
+            unfenced: RefCell::default(),
         }
     }
 
@@ -96,6 +101,7 @@ impl<'a> Undoing<'a> {
         self.earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
         self.undo_links(put_back)?;
         self.undo_renames(put_back)?;
+        self.fence(put_back, &Wanted::of(log))?;
         // Only if the disk has no room for both does what the job has added go before the old bytes are back.
         let is_back = match self.bring_back(put_back, |path| !self.is_in_new_directory(path)) {
             Err(_) if self.is_full() => false,
@@ -178,6 +184,30 @@ impl<'a> Undoing<'a> {
         }
         for (path, file) in &duty.uncopied {
             put_back(path, &|path| fetch(path, file, earliest, &is_uncopied, owners))?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the old files that a lost machine [may yet write to](fences). It cannot if its lock on one has been `awaited`.
+    fn fence(&self, put_back: PutBack, awaited: &Wanted) -> Result<(), Failure> {
+        let Self { duty, users, .. } = self;
+        for path in self.files().into_iter().filter(|it| !duty.in_flight.is_empty() && !awaited.has(it)) {
+            let Ok(Some(now)) = look(path) else { continue };
+            if !fences::is_exposed(duty, users, path, &now) {
+                continue;
+            }
+            put_back(path, &|path| lend(path, Access::READ_OK))?;
+            let copy = Replacement::of(duty, users, path, &now);
+            // Copying may have outlasted the lease.
+            put_back(path, &|_| Ok(()))?;
+            if let Err(why) = copy.and_then(|it| it.take_place_of(path))
+                && self.unfenced.borrow_mut().insert(path)
+            {
+                say(format_args!(
+                    "{} cannot be replaced by a copy ({why}), so a lost machine may still write to it if it wakes",
+                    path.display()
+                ));
+            }
         }
         Ok(())
     }
@@ -344,7 +374,18 @@ pub fn copies(duty: &Duty) -> Vec<(Place, [u64; 2])> {
         }
         _ => None,
     };
-    duty.records.iter().filter_map(copy).collect()
+    let mut copies = Vec::from_iter(duty.records.iter().filter_map(copy));
+    let mut seen = BTreeSet::from_iter(copies.iter().map(|it| it.0.path.clone()));
+    for place in duty.records.iter().filter_map(Record::place) {
+        if let Some(Was::File(_, old)) = earliest.get(place.path())
+            && duty.in_flight.iter().any(|it| it.found.birth.inode == old.inode)
+            && seen.insert(place.path.clone())
+            && let Some(now) = look(place.path()).ok().flatten().filter(|it| it.ino() != old.inode)
+        {
+            copies.push((place.clone(), [old.inode, now.ino()]));
+        }
+    }
+    copies
 }
 
 /// Gives the owner these rights, if the program has taken them away. [`seal`] puts the mode back.

@@ -8,12 +8,12 @@
 
 use super::locks::{is_refused, lost_with_machines};
 use super::names::is_local;
-use super::sight::descriptors_of;
+use super::sight::{descriptors_of, flags_of};
 use lockclock_protocol::restart::{Lock, UndoLog};
 use lockclock_sys::file_locks::is_open_elsewhere;
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, RawFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -56,14 +56,29 @@ impl<'a> Users<'a> {
         is_used && self.has_only_own(now) != Some(true)
     }
 
+    /// Whether any process of this kernel's may have it open for writing.
+    pub fn may_have_writer(&self, path: &Path) -> bool {
+        !is_local(path) || is_open(path, true) != Some(false)
+    }
+
+    /// Whether the job's command has been given it, or another program can be seen to have it open for writing.
+    pub fn is_kept_open(&self, file: &Metadata) -> bool {
+        let writes = |pid, number| flags_of(pid, number).is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY);
+        openings(file).any(|(pid, number)| pid == std::process::id() || writes(pid, number) && !(self.is_own)(pid))
+    }
+
     /// If some processes can be seen to have it open, whether all those are the job's.
     fn has_only_own(&self, file: &Metadata) -> Option<bool> {
-        let has_it = |pid: &u32| {
-            let status = |number| fs::metadata(format!("/proc/{pid}/fd/{number}")).ok();
-            descriptors_of(*pid).filter_map(status).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
-        };
-        let all = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let users = Vec::from_iter(all.filter_map(|it| it.file_name().to_str()?.parse().ok()).filter(has_it));
-        (!users.is_empty()).then(|| users.into_iter().all(self.is_own))
+        openings(file).map(|(pid, _)| (self.is_own)(pid)).min()
     }
+}
+
+/// The processes that can be seen to have a file open, each with its descriptor.
+fn openings(file: &Metadata) -> impl Iterator<Item = (u32, RawFd)> {
+    let all = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let all = all.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    all.flat_map(|pid| descriptors_of(pid).map(move |number| (pid, number))).filter(|(pid, number)| {
+        fs::metadata(format!("/proc/{pid}/fd/{number}"))
+            .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+    })
 }

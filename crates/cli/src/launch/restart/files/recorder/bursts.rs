@@ -6,14 +6,15 @@
 use crate::launch::restart::files::appends::{FLOOD_APPENDS, FLOOD_GAP};
 use crate::launch::restart::files::foreign::{page_checksums, stamp_of};
 use crate::launch::restart::files::locks;
-use lockclock_node::seal::random;
-use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Lock, Place, Record, Stamp};
+use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, Lock, Peer, Place, Record, Stamp};
 use lockclock_sys::warden::{Outcome, Writer};
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// The most bytes that a burst claims beyond the write that begins it.
@@ -21,6 +22,9 @@ const MAX_AHEAD: u64 = 64 << 20;
 /// Unless a lock is asked for, a search for guards is made again only after so many times as long as it took.
 const SEARCH_REST: u32 = 10;
 pub const ALL_BYTES: Range<u64> = 0..u64::MAX;
+
+/// How many this warden has begun.
+static BEGUN: AtomicU64 = AtomicU64::new(0);
 
 /// A worker's process id, and the id of one of its threads.
 pub type Thread = (u32, i32);
@@ -138,8 +142,8 @@ impl Call<'_> {
 }
 
 impl Bursts {
-    /// The records that a call needs on a machine with these disks. Its outcome is then to be [told](Self::note_outcome).
-    pub fn prepare(&mut self, disks: u64, call: Call) -> Vec<Record> {
+    /// The records that a call needs under this warden. Its outcome is then to be [told](Self::note_outcome).
+    pub fn prepare(&mut self, warden: Peer, call: Call) -> Vec<Record> {
         let Some(found) = sight(call.source) else { return Vec::new() };
         let thread = (call.pid, call.writer.thread);
         let (key, reach) = ((thread, found.birth), call.reach());
@@ -154,12 +158,12 @@ impl Bursts {
         let last = self.open.remove(&key);
         let streak = last.as_ref().map_or(0, |it| it.streak.saturating_add(1));
         let mut guards = Vec::new();
-        let is_guarded = call.writer.lock_requests > 0 && self.find_guards(disks, &call, &mut guards);
+        let is_guarded = call.writer.lock_requests > 0 && self.find_guards(warden.disks, &call, &mut guards);
         let is_exposed = (call.appends || is_guarded) && streak < FLOOD_APPENDS;
         let exact = is_exposed.then(|| call.exactly(&found)).flatten();
         let claimed =
             last.as_ref().filter(|_| exact.is_none()).map_or(reach.clone(), |it| it.next_claim(&reach));
-        let (id, place) = (u64::from_le_bytes(random()), call.place);
+        let (id, place) = (Burst::id_of(warden, BEGUN.fetch_add(1, Relaxed)), call.place);
         let mut open = Open {
             id,
             place: place.clone(),

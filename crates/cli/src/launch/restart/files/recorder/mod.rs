@@ -17,7 +17,7 @@ use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{birth_of, caches, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Peer, Place, Reading, Record, Version};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name, Outcome, Writer};
 use rustix::fs::{fstat, tell};
@@ -189,6 +189,7 @@ impl Recorder {
     /// The same for a change to one file. The `writer` is to [tell its outcome](Self::note_outcome).
     pub fn prepare_burst(
         &mut self,
+        warden: Peer,
         worker: WorkerId,
         pid: u32,
         change: Change,
@@ -224,7 +225,7 @@ impl Recorder {
             }
             if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
                 let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
-                self.records.extend(self.bursts.prepare(self.disks, call));
+                self.records.extend(self.bursts.prepare(warden, call));
             }
         }
         self.take_records()
