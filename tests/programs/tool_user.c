@@ -31,6 +31,15 @@ int main(int argc, char **argv) {
     } else if (!strcmp(how, "popen")) {
         FILE *model = popen("cat <model 2>> errors | tee copy", "r");
         assert(fscanf(model, "%d", &velocity) == 1 && !pclose(model));
+    } else if (!strcmp(how, "told")) {
+        // Each line of `commands` is run by `fork`, and the first finds the velocity.
+        static char line[9000];
+        FILE *commands = fopen("commands", "r");
+        while (fgets(line, sizeof line, commands)) {
+            if (!(child = fork())) _exit(execlp("sh", "sh", "-c", line, NULL));
+            assert(waitpid(child, &status, 0) == child);
+            velocity = velocity ?: status ? -1 : 1500;
+        }
     } else {
         if (!strcmp(how, "system")) status = system("grep -q 1500 'model'");
         if (!strcmp(how, "spawn")) assert(!posix_spawnp(&child, "grep", NULL, NULL, search, environ));

@@ -180,3 +180,23 @@ fn the_job_itself_may_have_turned_a_link_on_the_way_to_an_input() {
     let sandbox = stopped_script(&script, setup, "SHOT=1");
     assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
 }
+
+#[test]
+fn a_change_during_a_childs_life_is_its_own_only_if_its_command_leads_there() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let running =
+        |command: &str| SCRIPT.replace("os.write(2", &format!("os.system('{command}')\nos.write(2"));
+    let setup = r#"echo 40 > depth; echo 'sh inner.sh' > outer.sh; echo 'echo 50 > "$PWD/depth"' > inner.sh"#;
+    for command in ["sh outer.sh", "sed -i s/4/5/ dep*"] {
+        let sandbox = stopped_script(&running(command), setup, "SHOT=1");
+        assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+    }
+    let script = running("echo resting >&2; until [ -e changed ]; do sleep 0.02; done")
+        .replace("while not", "open('reaped', 'w')\nwhile not");
+    let change = "echo 50 > depth; touch changed; until [ -e reaped ]; do sleep 0.02; done";
+    let said =
+        start(&stopped_after(&script, setup, "SHOT=1", change), "SHOT=1", "--resume").finish().failure();
+    assert!(said.contains("depth has changed since the program read it"), "{said}");
+}

@@ -1,6 +1,7 @@
 //! With `--rerun-children`, an input that has changed is not put down to a child.
 
 use super::*;
+use std::time::{Duration, SystemTime};
 
 fn play(options: &str, how: &str) -> Play {
     let sandbox = stage_of("tests/programs/tool_user.c");
@@ -46,4 +47,40 @@ fn a_commands_outputs_need_not_be() {
     let play = play("", "popen");
     play.sandbox.shell("echo more | tee -a copy errors").finish().success();
     assert_eq!(finish(play).success(), "1500\n");
+}
+
+fn play_commands(commands: &str) -> Play {
+    let sandbox = stage_of("tests/programs/tool_user.c");
+    fs::write(sandbox.path("commands"), commands).unwrap();
+    let files = "echo 1500 | tee model copy; echo velocity=model > shot.par
+        echo 'ls copy >/dev/null; . ./shot.par; grep -q 1500 $velocity' > find.sh; sleep 0.1";
+    sandbox.shell(files).finish().success();
+    Play::on(sandbox, &format!("{NEVER} --rerun-children"), "told")
+}
+
+/// Writes a file until its time is clear of every child's.
+fn edit(play: &Play, name: &str) {
+    let (path, clear) = (play.sandbox.path(name), SystemTime::now() + Duration::from_millis(100));
+    eventually("a later time", || {
+        fs::write(&path, "3000").unwrap();
+        (path.metadata().unwrap().modified().unwrap() > clear).then_some(())
+    });
+}
+
+#[test]
+fn so_must_one_that_a_child_has_read_by_a_pattern_a_script_or_a_long_command() {
+    for command in ["grep -q 1500 mod*", "sh find.sh", &format!("{:5000}grep -q 1500 model", "")] {
+        let play = play_commands(command);
+        edit(&play, "model");
+        play.assert_cannot_go_back("model has changed");
+    }
+}
+
+#[test]
+fn but_not_if_it_has_only_passed_that_by_or_another_child_has_changed_it() {
+    for commands in ["sh find.sh\necho more >> model", "grep -q 1500 mod* && ls cop* >&2"] {
+        let play = play_commands(commands);
+        edit(&play, "copy");
+        assert_eq!(finish(play).success(), "1500\n");
+    }
 }

@@ -35,6 +35,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any encoded [`Request`].
 const REQUEST_BYTES: usize = 16;
+/// The most that follows a [`Request::Word`].
+const WORD_BYTES: usize = 4096;
 
 /// As long as a job waits before it reports any other deadlock.
 const LONGEST_SLEEP: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
@@ -49,8 +51,10 @@ enum Request {
     Page(usize),
     /// It is about to pass this descriptor on, which must be its parent's.
     Descriptor(c_int),
-    /// Followed by its working directory, and then by each argument of the program that it is about to run.
-    Word,
+    /// Followed by its working directory, and then by each argument of the program that it is about to run. Or by more of the last.
+    Word {
+        goes_on: bool,
+    },
     Exec,
     /// It has made a thread, which has not been started.
     Thread,
@@ -159,10 +163,14 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
                 _ = retry_on_intr(|| send(child, &page, SendFlags::NOSIGNAL));
             }
             Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
-            Request::Word => {
-                let mut word = vec![0; libc::PATH_MAX as usize];
-                let length = retry_on_intr(|| rustix::io::read(child, &mut word[..])).unwrap_or(0);
-                words.push(word[..length].to_vec());
+            Request::Word { goes_on } => {
+                let mut part = vec![0; WORD_BYTES];
+                let length =
+                    retry_on_intr(|| rustix::io::read(child, &mut part[..])).unwrap_or_else(|error| {
+                        stop(format_args!("started a child whose command cannot be read ({error})"))
+                    });
+                let start = if goes_on { words.pop().expect("it has begun") } else { Vec::new() };
+                words.push([&start[..], &part[..length]].concat());
             }
             Request::Exec => {
                 if let [directory, arguments @ ..] = &std::mem::take(&mut words)[..] {
@@ -235,9 +243,9 @@ impl Child {
     /// Nothing, if its directory has no name.
     fn tell_of_command<'a>(&self, arguments: impl Iterator<Item = &'a CStr>) {
         let tell = |word: &CStr| {
-            if (1..libc::PATH_MAX as usize).contains(&word.count_bytes()) {
-                self.tell(Request::Word);
-                _ = retry_on_intr(|| send(&self.parent, word.to_bytes(), SendFlags::NOSIGNAL));
+            for (index, part) in word.to_bytes().chunks(WORD_BYTES).enumerate() {
+                self.tell(Request::Word { goes_on: index > 0 });
+                _ = retry_on_intr(|| send(&self.parent, part, SendFlags::NOSIGNAL));
             }
         };
         // Its stack may be the program's, which is present once it has been touched.

@@ -146,6 +146,11 @@ pub struct Reading {
     pub seen: Seen,
 }
 
+impl Reading {
+    /// The reader of a file to which a child's command has only led, as by a pattern or a script.
+    pub const SOME_CHILD: WorkerId = WorkerId(!0);
+}
+
 /// A call that takes a name or frees one, and that fails if another program does so first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Attempt {

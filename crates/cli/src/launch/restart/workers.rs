@@ -1,6 +1,7 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
 use super::files::arguments::ChildrensWork;
+use super::files::reach::Command;
 use super::files::{Recorder, claims, inodes, looks, own, resolve};
 use super::logging::record;
 use super::network::ACCEPT_GAP;
@@ -247,7 +248,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
             FromWorker::Command(directory, arguments) => {
-                recorder.lock().expect("a panic aborts").note_command(pid, directory.as_ref(), &arguments);
+                let command = Command::new(pid, directory, arguments);
+                recorder.lock().expect("a panic aborts").note_command(pid, &command);
+                if term.warden.folder.is_some() {
+                    let children = term.with(|state| state.run.workers.children.clone())?;
+                    children.lock().expect("a panic aborts").note_command(pid, command);
+                }
                 grant()?;
                 settle_looks()?
             }

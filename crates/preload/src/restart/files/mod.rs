@@ -23,7 +23,7 @@ pub use writes::{storing, write_own};
 use super::{
     close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
-use crate::base::context::{is_child, is_deputy};
+use crate::base::context::{is_child, is_deputy, is_rank};
 use crate::base::signal_set::Signals;
 use crate::base::signalfd;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
@@ -276,6 +276,8 @@ pub fn before(change: Change) {
             let command = unsafe { COMMAND.take().as_ref().map(|it| crate::base::program::strings(it)) };
             if let Some(arguments) = command {
                 before_command(b".", arguments.map(std::ffi::CStr::to_bytes));
+            } else if is_rank() {
+                before_command(b".", std::iter::empty());
             }
             effects::note_spawning();
             if termination::adjourns() {

@@ -6,7 +6,7 @@
 //! own too. Samples pass only another machine's copy of a file that was never hashed whole, or one that keeps growing.
 
 use super::own::Own;
-use super::versions::{begins_with, is_untouched, recognise, version_of};
+use super::versions::{begins_with, is_untouched, recognise, stamp_of, version_of};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
 use lockclock_sys::warden::is_installed;
@@ -45,6 +45,7 @@ fn may_differ(reading: &Reading) -> bool {
 pub fn to_be_remade(log: &UndoLog) -> BTreeMap<PathBuf, Version> {
     let own = Own::of(log);
     let readings = log.records().filter_map(|it| if let Record::Read(it) = it { Some(it) } else { None });
+    let readings = readings.filter(|it| it.reader != Reading::SOME_CHILD);
     let mut last = BTreeMap::from_iter(readings.map(|it| (Path::new(&it.target), it)));
     last.retain(|path, it| own.children.has(it.version.stamp.1) && !may_differ(it) && !own.has_logged(path));
     let changed = |(path, Reading { version: then, .. }): (&Path, &Reading)| {
@@ -103,6 +104,12 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     })
 }
 
+/// Whether a child may have changed, removed or replaced that input.
+fn is_childs_change(own: &Own, reading: &Reading) -> bool {
+    let path = reading.place.path();
+    fs::metadata(path).map_or_else(|_| own.has_name(path), |now| own.children.has(stamp_of(&now).1))
+}
+
 /// Fails if a file is not as the job has read it, unless the job has changed it or a child had made it. This member judges those on
 /// its disks, and its own copies of those whose reader `runs_here` now.
 pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> bool) -> Result<(), String> {
@@ -126,9 +133,16 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
     for reading in readings {
         let Reading { place, target, version, reader, .. } = reading;
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
-        let is_own = own.has_logged(target.as_ref()) || own.has_logged(place.path());
+        // The user has vouched for what children do to each other's files.
+        let is_childs = *reader == Reading::SOME_CHILD;
+        let is_own = own.has_logged(target.as_ref())
+            || own.has_logged(place.path())
+            || is_childs && (!is_here || is_childs_change(&own, reading));
         let whole = version.whole.or(wholes.get(&key(reading)).copied());
-        if !(is_here || runs_here(*reader)) || is_own || !judged.insert((place, key(reading), whole)) {
+        if is_own
+            || !(is_here || runs_here(*reader))
+            || !judged.insert((place, key(reading), whole, is_childs))
+        {
             continue;
         }
         let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };

@@ -23,6 +23,7 @@ mod names;
 pub mod own;
 mod owners;
 pub mod premises;
+pub mod reach;
 mod recorder;
 mod room;
 pub mod sections;

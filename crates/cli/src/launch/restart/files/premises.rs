@@ -75,8 +75,11 @@ pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Resu
     Ok(())
 }
 
+/// The program's own.
 fn readings<'a>(records: impl Iterator<Item = &'a Record>) -> impl Iterator<Item = &'a Reading> {
-    records.filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
+    records
+        .filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
+        .filter(|it| it.reader != Reading::SOME_CHILD)
 }
 
 /// Those of this command that may be the program's parameters.

@@ -63,8 +63,10 @@ impl<'a> Users<'a> {
 
     /// Whether the job's command has been given it, or another program can be seen to have it open for writing.
     pub fn is_kept_open(&self, file: &Metadata) -> bool {
-        let writes = |pid, number| flags_of(pid, number).is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY);
-        openings(file).any(|(pid, number)| pid == std::process::id() || writes(pid, number) && !(self.is_own)(pid))
+        let writes =
+            |pid, number| flags_of(pid, number).is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY);
+        openings(file)
+            .any(|(pid, number)| pid == std::process::id() || writes(pid, number) && !(self.is_own)(pid))
     }
 
     /// If some processes can be seen to have it open, whether all those are the job's.
