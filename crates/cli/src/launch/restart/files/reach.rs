@@ -110,7 +110,8 @@ impl Command {
     }
 
     /// All that they lead to: by patterns, variables and `PATH` too, and by the words of scripts and other small texts that they lead to.
-    pub fn reached(&self) -> Names {
+    /// It tells too whether it has tried everything.
+    pub fn reached(&self) -> (Names, bool) {
         let variables = fs::read(format!("/proc/{}/environ", self.parent)).unwrap_or_default();
         let variables = BTreeMap::from_iter(variables.split(|&byte| byte == 0).filter_map(|it| {
             let (name, value) = it.split_at(memchr::memchr(b'=', it)?);
@@ -140,7 +141,8 @@ impl Command {
                 names.insert(name, target);
             }
         }
-        names
+        let is_whole = seen.len() < MAX_WORDS && patterns < MAX_PATTERNS && names.len() < MAX_SCRIPTS;
+        (names, is_whole)
     }
 
     /// Whether it may have changed what has this name: it leads there or names a directory above, or the name is in its text.
@@ -153,9 +155,12 @@ impl Command {
             Ok(_) => !is_installed(path) && contents(path, MAX_PROGRAM_BYTES).is_none_or(|it| has_name(&it)),
             Err(_) => has_name(&text_of(path)),
         };
+        let may_lead_there = |(names, is_whole): (Names, bool)| {
+            !is_whole || names.values().any(|it| it == target || may_have_name(it))
+        };
         self.arguments.is_empty()
             || self.arguments.iter().any(|it| has_name(it.as_bytes()))
             || self.named().values().any(|it| it.parent().is_some() && target.starts_with(it))
-            || self.reached().values().any(|it| it == target || may_have_name(it))
+            || may_lead_there(self.reached())
     }
 }

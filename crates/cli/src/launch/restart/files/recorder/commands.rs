@@ -77,7 +77,7 @@ impl Recorder {
             return;
         }
         let (named, mut files) = (command.named(), self.named.files.remove(&pid).unwrap_or_default());
-        for (path, target) in named.clone().into_iter().chain(command.reached()) {
+        for (path, target) in named.clone().into_iter().chain(command.reached().0) {
             let is_named = named.contains_key(&path);
             if let Some(file) = files.get_mut(&path) {
                 file.watch = file.watch.filter(|_| !is_named);
