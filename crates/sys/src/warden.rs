@@ -92,7 +92,7 @@ pub enum FromWorker {
         number: u64,
         /// What it does.
         change: Change,
-        /// Whether it may be answered by [`ToWorker::Mark`].
+        /// Whether it may be answered by [`ToWorker::Mark`] or [`ToWorker::Bin`].
         can_mark: bool,
     },
     /// Not answered: that call has been made, and stands.
@@ -186,6 +186,8 @@ pub enum ToWorker {
     Lease(Duration),
     /// The same, and the thing is to be made with [`CLAIM_MARK`].
     Mark(Duration),
+    /// The same, and the file is to be renamed to this before it is unlinked.
+    Bin(Duration, OsString),
     /// The same, and the bytes are to leave the machine before the call returns.
     Flush(Duration),
     /// The name is taken. The call must not be made, since it might find that free by then, of which the log has nothing.
@@ -263,7 +265,7 @@ pub struct Tally {
 }
 
 /// Something outside the job's memory that a worker is about to change.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// These bytes of an open file, and its length.
     Bytes(RawFd, Range<u64>),
@@ -406,7 +408,7 @@ pub enum Showing {
 }
 
 /// A path as a system call takes it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Name {
     /// What a relative path starts from.
     pub directory: RawFd,

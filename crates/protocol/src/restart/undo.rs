@@ -351,6 +351,19 @@ pub enum Record {
     Surroundings(u64, Arc<ByteBuf>),
     /// This rank, or `main`, has first been started by that command. So does this.
     Began(WorkerId, u64),
+    /// A call is to take a name away by a rename, which tells it from another program's. Then it has [`Self::Won`].
+    Taking {
+        /// Which call.
+        attempt: Attempt,
+        /// The name.
+        place: Place,
+        /// What has it now.
+        birth: Birth,
+        /// Its next name.
+        to: OsString,
+        /// Whether that is in a directory of the warden's, where it is to be unlinked.
+        is_binned: bool,
+    },
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -378,7 +391,7 @@ impl Record {
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
-            Self::Guarding(..) | Self::Guarded(..) => None,
+            Self::Guarding(..) | Self::Guarded(..) | Self::Taking { .. } => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
@@ -512,13 +525,22 @@ impl UndoLog {
         self.0.iter().map(|(_, record)| record.unwrapped())
     }
 
-    /// The stashes that have its [`OldBytes`].
+    /// The stashes that have its [`OldBytes`], and its [bins](Self::bins).
     pub fn stashes(&self) -> BTreeSet<PathBuf> {
         let stash_of = |record: &Record| match record {
             Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
             _ => None,
         };
-        self.records().filter_map(stash_of).collect()
+        self.records().filter_map(stash_of).chain(self.bins()).collect()
+    }
+
+    /// The directories into which files are [taken](Record::Taking) to be unlinked.
+    pub fn bins(&self) -> BTreeSet<PathBuf> {
+        let bin_of = |record: &Record| match record {
+            Record::Taking { to, is_binned: true, .. } => Path::new(to).parent().map(Into::into),
+            _ => None,
+        };
+        self.records().filter_map(bin_of).collect()
     }
 
     /// The process id that the program [knows](Record::KnowsId).

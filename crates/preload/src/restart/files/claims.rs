@@ -1,6 +1,6 @@
 //! A file that is made with `O_EXCL`, or a directory, may be a claim for which another job is racing. If this machine is lost
 //! around that call, going back must know whose it is. So it is made with the sticky bit, and has that until the log says that it
-//! is this job's.
+//! is this job's. An `unlink` may be a claim too, so the file waits in a bin of the warden's for as long.
 
 use crate::base::context::Flag;
 use crate::base::system_call::{SystemCall, borrow};
@@ -13,6 +13,30 @@ use std::os::fd::RawFd;
 
 /// Whether a file server has dropped the mark.
 static IS_IN_VAIN: Flag = Flag::new();
+
+/// Whether the bin has been out of reach, as beyond a project's quota.
+static HAS_NO_BIN: Flag = Flag::new();
+
+pub(super) fn can_bin(call: SystemCall) -> bool {
+    !HAS_NO_BIN.get()
+        && (call.number == SYS_unlink || call.number == SYS_unlinkat && call.arguments[2] as c_int == 0)
+}
+
+/// Renames what such a call would remove to this name, which ends with a zero.
+pub(super) fn bin(call: SystemCall, name: &[u8]) -> Result<usize, Errno> {
+    let ([first, second, ..], here) = (call.arguments, AT_FDCWD as usize);
+    let [directory, path] = if call.number == SYS_unlink { [here, first] } else { [first, second] };
+    // SAFETY: both are strings.
+    let rename =
+        unsafe { SystemCall::new(SYS_renameat, [directory, path, here, name.as_ptr().expose_provenance()]) };
+    rename.make_raw().inspect_err(|&error| HAS_NO_BIN.set(error == Errno::XDEV))
+}
+
+/// Unlinks it there. If that fails, it goes with the bin.
+pub(super) fn unlink_binned(name: Vec<u8>) {
+    // SAFETY: it is a string.
+    _ = unsafe { SystemCall::new(SYS_unlink, [name.as_ptr().expose_provenance()]) }.make_raw();
+}
 
 /// The same call with the mark in its mode, if it is one that makes such a thing.
 pub(super) fn marked(call: SystemCall, change: &Change) -> Option<SystemCall> {

@@ -85,6 +85,8 @@ pub(super) fn notify(message: &FromWorker) {
 pub(super) enum Verdict {
     MayBeMade,
     IsToBeMarked,
+    /// By way of this name, which ends with a zero.
+    IsToBeBinned(Vec<u8>),
     IsToBeFlushed,
     IsMade,
     IsTaken,
@@ -103,6 +105,9 @@ pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
     match query(message) {
         ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
         ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
+        ToWorker::Bin(end, name) => {
+            until(end, Verdict::IsToBeBinned([name.as_encoded_bytes(), &[0]].concat()))
+        }
         ToWorker::Flush(end) => until(end, Verdict::IsToBeFlushed),
         ToWorker::Taken => Verdict::IsTaken,
         ToWorker::Made => Verdict::IsMade,

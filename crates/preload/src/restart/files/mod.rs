@@ -151,6 +151,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
     // cut a write to a pipe short.
     let is_programs = !runtime::inside() || is_deputy();
+    let needs_no_bin = Cell::new(false);
     let make = || {
         if is_refused_rename(call) {
             return Err(Errno::EXIST);
@@ -169,7 +170,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             true => {
                 marked = claims::marked(call, &change);
                 let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
-                ask_for_lease(&FromWorker::Attempt { number, change, can_mark: marked.is_some() })
+                let can_mark = marked.is_some() || claims::can_bin(call) && !needs_no_bin.get();
+                ask_for_lease(&FromWorker::Attempt { number, change, can_mark })
             }
             false if change.is_write() => write.insert(writes::Write::of(call, &change)).announce(change),
             false => announce(change),
@@ -183,6 +185,10 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
+            Some(Verdict::IsToBeBinned(name)) => {
+                let unlink = || unlink_by_bin(attempt.expect("it has been announced"), call, name);
+                return runtime::privately(unlink).inspect_err(|_| needs_no_bin.set(true));
+            }
         }
         hold_lease();
         let call = marked.unwrap_or(call);
@@ -202,7 +208,19 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         result
     };
+    // Only the call itself can give its error.
+    let make = || make().or_else(|error| if needs_no_bin.get() { make() } else { Err(error) });
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
+}
+
+fn unlink_by_bin(attempt: u64, call: SystemCall, name: Vec<u8>) -> Result<usize, Errno> {
+    hold_lease();
+    claims::bin(call, &name).inspect_err(|_| _ = ask_for_lease(&FromWorker::Refused(attempt)))?;
+    notify(&FromWorker::Kept(attempt));
+    // The warden answers this once it has logged the outcome.
+    ask_for_lease(&FromWorker::Renew);
+    claims::unlink_binned(name);
+    Ok(0)
 }
 
 /// Tells the warden whether another program may have come before an attempt.

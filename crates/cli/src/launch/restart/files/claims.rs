@@ -1,9 +1,12 @@
-//! Deciding whose a new file or directory is, if the worker that was about to make it has been lost.
+//! Deciding who has made a name or taken it away, if the worker that was about to do so has been lost.
 //!
 //! Why it is safe. The worker makes it with [`CLAIM_MARK`], and takes that off only once every member has its [`Record::Won`].
 //! So without that record, a thing that lacks the mark is another program's.
+//!
+//! Likewise what the worker renames has its new name until then, and it removes a file by renaming that into a [bin](super::stash) first.
+//! So without that record, another program has taken a thing that has neither name.
 
-use super::look;
+use super::{birth_of, caches, look};
 use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::{CLAIM_MARK, Change};
 use std::collections::BTreeMap;
@@ -30,8 +33,37 @@ pub fn loses_setgid(path: &Path) -> bool {
     parent.is_some_and(|it| it.mode() & libc::S_ISGID != 0 && !geteuid().is_root() && !is_member(it.gid()))
 }
 
-/// The attempts whose outcome the log lacks, and whose names another program has taken.
+/// The attempts whose outcome the log lacks, and that another program has forestalled.
 pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {
+    [made_by_others(log, me, members), taken_by_others(log, me)].concat()
+}
+
+fn taken_by_others(log: &UndoLog, me: Peer) -> Vec<Attempt> {
+    let mut doubtful = BTreeMap::new();
+    for record in log.outstanding() {
+        match record {
+            Record::Taking { attempt, place, birth, to, .. } => {
+                _ = doubtful.insert(*attempt, (place, birth, to))
+            }
+            Record::Won(attempt) | Record::Withdrawn(attempt) => _ = doubtful.remove(attempt),
+            // Another of the job's threads has found it under its new name.
+            Record::Vacated { place, .. } => doubtful.retain(|_, (.., to)| **to != place.path),
+            // They have been judged, and the evidence may be gone.
+            Record::Undoing => doubtful.clear(),
+            _ => {}
+        }
+    }
+    doubtful.retain(|_, &mut (place, birth, to)| {
+        let lacks_it = |path| look(path).is_ok_and(|it| it.is_none_or(|now| !birth.may_be(birth_of(&now))));
+        caches::renew([place.path(), to.as_ref()]);
+        place.disks.is_none_or(|disks| disks == me.disks)
+            && matches!(look(place.path()), Ok(None))
+            && lacks_it(Path::new(to))
+    });
+    doubtful.into_keys().collect()
+}
+
+fn made_by_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {
     let mut doubtful = BTreeMap::<Attempt, &Place>::new();
     for record in log.outstanding() {
         match record {

@@ -89,6 +89,14 @@ pub fn descriptors_of(pid: u32) -> impl Iterator<Item = RawFd> {
     links.filter_map(|link| link.file_name().to_str()?.parse().ok())
 }
 
+/// Those by which it has this file open.
+pub fn descriptors_on(pid: u32, file: &fs::Metadata) -> impl Iterator<Item = RawFd> {
+    descriptors_of(pid).filter(move |number| {
+        fs::metadata(format!("/proc/{pid}/fd/{number}"))
+            .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+    })
+}
+
 /// The flags with which a process has a file open.
 pub fn flags_of(pid: u32, file: RawFd) -> Option<i32> {
     let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{file}")).ok()?;

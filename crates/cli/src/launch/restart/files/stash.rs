@@ -3,18 +3,20 @@
 //! Why it is safe. A stash is on its files' own file system, so whoever can put those back can read it. It is written, and
 //! synced if another machine or a power cut could tell, before the records that refer to it are logged. Going back begins only
 //! if all those bytes have their checksums. It is removed once a checkpoint has made its interval void.
+//!
+//! A *bin* is a private directory that is placed and removed in the same way. Files [pass through it](super::claims) as they are removed.
 
 use super::FIRST_DIRECTORY;
 use super::names::is_local;
 use lockclock_protocol::restart::OldBytes;
 use lockclock_sys::warden::STASH_PREFIX;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, unlinkat};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use tracing::debug;
 
@@ -30,6 +32,9 @@ pub struct Stashes {
     /// The job's `--data`. With that they must outlast a power cut.
     pub data: Option<PathBuf>,
     by_device: BTreeMap<u64, Stash>,
+    /// The bin of each device, if it can have one, and how many names in those have been given out.
+    bins: BTreeMap<u64, Option<PathBuf>>,
+    binned: u64,
     /// Those that have been made since the last [`Self::take_new`].
     new: Vec<PathBuf>,
 }
@@ -41,9 +46,13 @@ struct Stash {
     synced: u64,
 }
 
+fn new_name() -> String {
+    format!("{STASH_PREFIX}{:016x}", u64::from_le_bytes(lockclock_node::seal::random()))
+}
+
 impl Stash {
     fn create(device: u64, original: &Path, data: Option<&Path>) -> io::Result<Self> {
-        let name = format!("{STASH_PREFIX}{:016x}", u64::from_le_bytes(lockclock_node::seal::random()));
+        let name = new_name();
         let directories = data.into_iter().chain(hiding_places(original, FIRST_DIRECTORY.as_deref()));
         let create = |directory: &Path| {
             let path = directory.join(&name);
@@ -60,9 +69,14 @@ impl Stash {
 /// list, rename or remove.
 fn hiding_places<'a>(original: &'a Path, own: Option<&'a Path>) -> Vec<&'a Path> {
     let mut all = Vec::from_iter(original.parent().into_iter().chain(own).flat_map(Path::ancestors));
-    let is_used = |it: &Path| original.parent() == Some(it) || own.is_some_and(|own| it.starts_with(own));
-    all.sort_by_key(|it| (is_used(it), it.parent().is_none(), !original.starts_with(it), it.iter().count()));
+    all.sort_by_key(|it| {
+        (is_used(it, original, own), it.parent().is_none(), !original.starts_with(it), it.iter().count())
+    });
     all
+}
+
+fn is_used(directory: &Path, original: &Path, own: Option<&Path>) -> bool {
+    original.parent() == Some(directory) || own.is_some_and(|own| directory.starts_with(own))
 }
 
 fn free_beside(file: &File) -> io::Result<u64> {
@@ -128,6 +142,20 @@ impl Stashes {
         })
     }
 
+    /// A free name in a bin on this file's device. No bin lies where programs may be looking for tasks.
+    pub fn name_in_bin(&mut self, original: &Path, device: u64) -> Option<PathBuf> {
+        let own = FIRST_DIRECTORY.as_deref();
+        let bin = self.bins.entry(device).or_insert_with(|| {
+            let unused = hiding_places(original, own).into_iter().filter(|it| !is_used(it, original, own));
+            let places = self.data.as_deref().into_iter().chain(unused);
+            let places = places.filter(|it| it.metadata().is_ok_and(|it| it.dev() == device));
+            let make = |path: &PathBuf| fs::DirBuilder::new().mode(0o700).create(path).is_ok();
+            places.map(|it| it.join(new_name())).find(make).inspect(|it| self.new.push(it.clone()))
+        });
+        self.binned += 1;
+        Some(bin.as_ref()?.join(self.binned.to_string()))
+    }
+
     /// To be called before their records are logged.
     pub fn sync(&mut self) -> io::Result<()> {
         for stash in self.by_device.values_mut().filter(|it| it.synced < it.length) {
@@ -165,8 +193,23 @@ pub fn load(old: &OldBytes) -> io::Result<Cow<'_, [u8]>> {
 /// Removes those that this machine sees. Each has a name of its own.
 pub fn remove<'a>(stashes: impl IntoIterator<Item = &'a PathBuf>) {
     for path in stashes {
-        fs::remove_file(path).unwrap_or_else(|error| debug!(?path, "it is left to another machine: {error}"));
+        let is_bin = path.symlink_metadata().is_ok_and(|it| it.is_dir());
+        let outcome = if is_bin { remove_bin(path) } else { fs::remove_file(path) };
+        outcome.unwrap_or_else(|error| debug!(?path, "it is left to another machine: {error}"));
     }
+}
+
+/// A file server's client gives a hidden name to what is still open, and that must stay.
+fn remove_bin(path: &Path) -> io::Result<()> {
+    // Once another machine has removed it, any user may put a link in its place.
+    let bin = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+    for entry in Dir::read_from(&bin)? {
+        let entry = entry?;
+        if !entry.file_name().to_bytes().starts_with(b".") {
+            unlinkat(&bin, entry.file_name(), AtFlags::empty())?;
+        }
+    }
+    fs::remove_dir(path)
 }
 
 #[cfg(test)]

@@ -98,6 +98,9 @@ impl<'a> Undoing<'a> {
                 Failure::Obstacle(format!("{} cannot be put back: {error}", path.display()))
             })
         };
+        // A lost machine that wakes within an `unlink` then has nowhere to put the file.
+        await_lease()?;
+        stash::remove(&log.bins());
         self.earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
         self.undo_links(put_back)?;
         self.undo_renames(put_back)?;

@@ -8,7 +8,7 @@
 
 use super::locks::{is_refused, lost_with_machines};
 use super::names::is_local;
-use super::sight::{descriptors_of, flags_of};
+use super::sight::{descriptors_on, flags_of};
 use lockclock_protocol::restart::{Lock, UndoLog};
 use lockclock_sys::file_locks::is_open_elsewhere;
 use std::collections::BTreeSet;
@@ -79,8 +79,5 @@ impl<'a> Users<'a> {
 fn openings(file: &Metadata) -> impl Iterator<Item = (u32, RawFd)> {
     let all = fs::read_dir("/proc").into_iter().flatten().flatten();
     let all = all.filter_map(|it| it.file_name().to_str()?.parse().ok());
-    all.flat_map(|pid| descriptors_of(pid).map(move |number| (pid, number))).filter(|(pid, number)| {
-        fs::metadata(format!("/proc/{pid}/fd/{number}"))
-            .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
-    })
+    all.flat_map(|pid| descriptors_on(pid, file).map(move |number| (pid, number)))
 }

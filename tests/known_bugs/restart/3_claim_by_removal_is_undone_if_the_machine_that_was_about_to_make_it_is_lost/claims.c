@@ -1,9 +1,0 @@
-/* Whoever first removes the shot's task does it. A look by way of /proc is not logged, and so waits for no warden. */
-#include <stdio.h>
-#include <unistd.h>
-
-int main(void) {
-    fputs("ready\n", stderr);
-    while (access("/proc/self/cwd/start", F_OK)) usleep(1000);
-    puts(unlink("task") < 0 ? "lost" : "won");
-}
