@@ -29,6 +29,15 @@ int main(int argc, char **argv) {
     int result = open("result", O_RDWR | O_CREAT, 0600);
     assert(write(result, "1", 1) == 1 && (!strstr(how, "inner") || !flock(result, LOCK_EX)));
     fputs("at one\n", stderr);
-    while (access("one", F_OK)) usleep(10000);
+    for (int ends[2] = {0}; access("one", F_OK); usleep(10000))
+        assert(!strstr(how, "piped") || ends[0] || access("/proc/self/cwd/.lockclock-pipe", F_OK) || !pipe(ends));
+    if (strstr(how, "gap")) {
+        assert(!flock(lock, LOCK_UN));
+        fputs("at two\n", stderr);
+        while (access("/proc/self/cwd/shot.done", F_OK)) usleep(1000);
+        assert(!flock(lock, LOCK_EX));
+        fputs("at three\n", stderr);
+        pause();
+    }
     puts("right");
 }

@@ -200,3 +200,19 @@ fn a_change_during_a_childs_life_is_its_own_only_if_its_command_leads_there() {
         start(&stopped_after(&script, setup, "SHOT=1", change), "SHOT=1", "--resume").finish().failure();
     assert!(said.contains("depth has changed since the program read it"), "{said}");
 }
+
+#[test]
+fn an_input_that_no_argument_names_counts_unless_others_keep_it_up() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let script = SCRIPT
+        .replace("os.write(2", "[open(it).read() for it in ('shot.par', 'list', 'orders')]\nos.write(2");
+    let sandbox =
+        stopped_after(&script, "echo 40 | tee depth shot.par list orders", "SHOT=1", "echo stop > orders");
+    sandbox.shell("echo go > orders; echo 41 >> list; echo 50 > shot.par").finish().success();
+    let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
+    assert!(said.contains("shot.par has changed since the program read it"), "{said}");
+    sandbox.shell("echo 40 > shot.par").finish().success();
+    assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+}

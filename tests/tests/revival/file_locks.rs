@@ -112,6 +112,34 @@ fn but_it_does_if_nothing_has_changed_that_it_found_in_that_section() {
     play.assert_right();
 }
 
+/// A job that has just taken a checkpoint within its section, and that a pipe keeps from taking another.
+fn saved_for_the_last_time(how: &str) -> Play {
+    let options = format!("{OFTEN} --data .lockclock-data");
+    let play = Play::on(stage_of("tests/programs/guarded_looks.c"), &options, &format!("{how},piped"));
+    await_checkpoint(&play.sandbox);
+    play.open(".lockclock-pipe");
+    await_words(&play.job, "has a pipe open");
+    fs::remove_file(play.sandbox.path(".lockclock-pipe")).unwrap();
+    play
+}
+
+#[test]
+fn so_it_does_if_a_name_has_come_while_it_still_had_the_lock() {
+    let play = saved_for_the_last_time("list");
+    play.open("stray.log");
+    let is_logged =
+        || play.sandbox.shell("grep -qr /stray.log .lockclock-data/machine-0").finish().status.success();
+    play.job.eventually("the name's record", || is_logged().then_some(()));
+    play.go_back();
+    play.assert_right();
+    let play = saved_for_the_last_time("list,gap");
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.open("shot.done");
+    await_words(&play.job, "at three");
+    play.assert_cannot_go_back("shot.done has changed");
+}
+
 #[test]
 fn a_job_that_flock_has_started_goes_back() {
     let sandbox = stage();

@@ -364,6 +364,8 @@ pub enum Record {
         /// Whether that is in a directory of the warden's, where it is to be unlinked.
         is_binned: bool,
     },
+    /// This name has come or gone while the job still had the locks of [`Self::Guarding`], so they do not guard it.
+    Unguarded(OsString),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -391,7 +393,7 @@ impl Record {
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
-            Self::Guarding(..) | Self::Guarded(..) | Self::Taking { .. } => None,
+            Self::Guarding(..) | Self::Guarded(..) | Self::Unguarded(_) | Self::Taking { .. } => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {

@@ -2,7 +2,7 @@
 
 use super::files::arguments::ChildrensWork;
 use super::files::reach::Command;
-use super::files::{Recorder, claims, inodes, looks, own, resolve};
+use super::files::{Recorder, claims, inodes, looks, own, resolve, sections};
 use super::logging::record;
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
@@ -34,6 +34,8 @@ const HASHING_POLL: Duration = Duration::from_millis(100);
 const HASHING_REST: u32 = 3;
 /// How often it looks which locks on files have been given up. One that is taken again sooner needs no new record.
 const LOCKS_POLL: Duration = Duration::from_millis(100);
+/// How many times longer than it took to list what a lock guards the next listing waits.
+const LISTING_REST: u32 = 100;
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {
@@ -46,7 +48,7 @@ impl Door {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
         let (term, accepting) = (term.clone(), listener.try_clone()?);
-        for chore in [hash_inputs, watch_locks, super::user_signals::pass_on] {
+        for chore in [hash_inputs, watch_locks, watch_listings, super::user_signals::pass_on] {
             let term = term.clone();
             threads::spawn(move || chore(&term));
         }
@@ -471,6 +473,34 @@ fn watch_locks(term: &Term) -> Result<(), Over> {
             record(term, Recorder::end_idle_bursts)?;
         }
         thread::sleep(LOCKS_POLL);
+    }
+}
+
+/// Tells the log of the names that come and go while the job is still in the sections of its last checkpoint.
+fn watch_listings(term: &Term) -> Result<(), Over> {
+    loop {
+        let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+        let open = Some(recorder.lock().expect("a panic aborts"))
+            .filter(|it| it.sections.may_be_open())
+            .map(|it| it.interval);
+        let mut rest = LOCKS_POLL;
+        if let Some(interval) = open {
+            // Only a whole checkpoint has every machine's sections.
+            let guarded = term.with(|state| {
+                let heritage = state.logic.heritage.as_ref().filter(|it| it.manifest.id == interval)?;
+                Some(sections::listings(&heritage.undo, interval, term.me().disks))
+            })?;
+            if let Some((count, listings)) = guarded {
+                let (start, names) = (Instant::now(), sections::changed_in(&listings));
+                rest = rest.max(start.elapsed() * LISTING_REST);
+                // With nothing to watch, it is as if the sections had ended.
+                let count = if listings.is_empty() { 0 } else { count };
+                record(term, |it| {
+                    if it.interval == interval { it.sections.note_changed(count, names) } else { Vec::new() }
+                })?;
+            }
+        }
+        thread::sleep(rest);
     }
 }
 

@@ -3,7 +3,7 @@
 
 use super::line::{notify, query, tell_warden};
 use super::listings;
-use crate::base::context::{Flag, is_child, is_deputy};
+use crate::base::context::{Flag, ProcessWide, is_child, is_deputy};
 use crate::base::patience::WAITS;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -14,6 +14,7 @@ use lockclock_sys::warden::{self, FromWorker, Inquiry, Manner, Measure, PAUSE_SI
 use rustix::fs::{AtFlags, CWD, fstat, statat, tell};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeSet;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -27,6 +28,9 @@ static HAS_UNLOGGED: Flag = Flag::new();
 /// Whether the program has asked in vain for a lock or for input since the checkpoint. Going back cannot repeat that answer,
 /// so the program may then skip any look that it makes meanwhile.
 static IS_KEPT_WAITING: Flag = Flag::new();
+
+/// The inodes on which it has asked for a lock since then.
+static LOCKED: ProcessWide<BTreeSet<u64>> = ProcessWide::new(BTreeSet::new());
 
 /// How a call looks, and the place of its path. A directory comes before that.
 fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
@@ -97,6 +101,10 @@ pub(super) fn note_request(call: SystemCall) {
     let tell = || {
         let inode = fstat(borrow(call.arguments[0] as RawFd)).ok()?.st_ino;
         notify(&FromWorker::Locking(inode, now()?));
+        // The warden must not take this lock for one that the job has had all along.
+        if LOCKED.with(|inodes| inodes.insert(inode)) {
+            query(&FromWorker::Renew);
+        }
         Some(HAS_UNLOGGED.replace(true))
     };
     if locks::may_take(call) && call.arguments[0] as RawFd >= 0 && is_programs() {
@@ -238,6 +246,7 @@ pub(super) fn before_call(call: SystemCall) {
 /// To be called as the worker prepares for a checkpoint or leaves the job, so that none of its looks is taken for a later one.
 pub(super) fn before_checkpoint() {
     IS_KEPT_WAITING.set(false);
+    LOCKED.with(BTreeSet::clear);
     IS_IN_PRESENT.set(false);
     if HAS_UNLOGGED.replace(false) {
         query(&FromWorker::Flush);

@@ -2,17 +2,21 @@
 //!
 //! Nothing shows which variables a program has used, since an interpreter copies them all. So one counts if the program or
 //! one of its scripts has its name anywhere, unless it describes the session or the machine.
+//!
+//! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it lies
+//! in the working directory, is older than the job and stays as it is for as long as that runs. And it may grow.
 
-use super::TRUST_VARIABLE;
 use super::arguments::{ChildrensWork, Targets, targets};
 use super::links::links_of;
 use super::own::Own;
 use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
+use super::{FIRST_DIRECTORY, STARTED, TRUST_VARIABLE};
 use crate::launch::nodes::environment;
 use crate::launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{Driver, Heritage, Peer, Place, Premises, Reading, Record, Version};
+use lockclock_sys::warden::is_installed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -28,6 +32,8 @@ const OF_THE_TASK: [&str; 5] =
     ["SLURM_ARRAY_TASK_ID", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "LSB_JOBINDEX", "SGE_TASK_ID"];
 /// The most letters of a name that is likely to be part of some word by chance.
 const SHORT_NAME: usize = 3;
+/// One member adds no input that no argument names to so many sources, each of which it looks at in every checkpoint.
+const MAX_SOURCES: usize = 1000;
 
 /// This member's part of the next checkpoint's: what it has seen read since the last, and what it `answers_for` of that one's.
 pub fn gather(
@@ -43,7 +49,23 @@ pub fn gather(
         let is_childs = |place: &Place| childrens.values().any(|it| it.path == place.path());
         premises.sources = earlier.sources.clone();
         premises.sources.retain(|place, _| answers_for(place) || is_childs(place));
+        let is_as_read =
+            |path: &Path, then: &Version| fs::metadata(path).is_ok_and(|it| is_untouched(&it, then));
+        premises
+            .sources
+            .retain(|place, then| is_named(place.path(), earlier, &now) || is_as_read(place.path(), then));
         add_sources(&mut premises, readings(undo.outstanding()), &now);
+        for Reading { place, target, version, .. } in readings(undo.outstanding()) {
+            let place = Place { disks: place.disks, path: target.clone() };
+            if premises.sources.len() < MAX_SOURCES
+                && version.stamp.1 < *STARTED
+                && is_among_users_files(place.path())
+                && answers_for(&place)
+                && is_as_read(place.path(), version)
+            {
+                premises.add_source(place, *version);
+            }
+        }
         for (place, version) in premises.sources.iter_mut().filter(|it| is_childs(it.0)) {
             *version = version_of(place.path()).unwrap_or(*version);
         }
@@ -67,7 +89,7 @@ pub fn gather(
 
 /// For a job that is resumed: fails if what this member can see of them has changed.
 pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Result<(), String> {
-    check_sources(heritage, term.me(), &term.incarnation().members)?;
+    check_sources(heritage, term.me(), &term.incarnation().members, &targets(setting))?;
     // At the job's start there is no old value.
     if term.place() == 0 && heritage.manifest.roster.is_some() {
         check_variables(&heritage.manifest.premises, setting)?;
@@ -116,11 +138,28 @@ fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a R
 
 /// Installed modules are like the system's libraries, of which each machine has its own.
 fn is_own_module(path: &Path) -> bool {
-    let is_installation = |it: &Path| {
+    path.extension().is_some_and(|it| it == "py") && !is_pythons(path)
+}
+
+fn is_pythons(path: &Path) -> bool {
+    path.ancestors().any(|it| {
         it.file_name().is_some_and(|name| name.as_bytes().starts_with(b"python"))
             && it.parent().is_some_and(|above| above.ends_with("lib") || above.ends_with("lib64"))
-    };
-    path.extension().is_some_and(|it| it == "py") && !path.ancestors().any(is_installation)
+    })
+}
+
+/// Whether a source is a module, or one to which an argument leads or has led.
+fn is_named(path: &Path, premises: &Premises, now: &Targets) -> bool {
+    is_own_module(path)
+        || premises.targets.values().any(|it| it == path)
+        || now.values().any(|it| it.path == path)
+}
+
+/// Whether it is in the working directory, and not among what tools keep there for themselves.
+fn is_among_users_files(path: &Path) -> bool {
+    let is_tools = |part: &std::ffi::OsStr| part.as_bytes().starts_with(b".") || part == "__pycache__";
+    let rest = FIRST_DIRECTORY.as_ref().and_then(|it| path.strip_prefix(it).ok());
+    rest.is_some_and(|it| !it.iter().any(is_tools)) && !is_pythons(path) && !is_installed(path)
 }
 
 /// Python reads `__pycache__/NAME.TAG.pyc` in place of `NAME.py`.
@@ -137,7 +176,12 @@ fn differs(path: &Path, then: &Version) -> io::Result<bool> {
 }
 
 /// Fails if a source has changed that is on this member's disks, or on those of no member.
-fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Peer]) -> Result<(), String> {
+fn check_sources(
+    Heritage { manifest, undo }: &Heritage,
+    me: Peer,
+    members: &[Peer],
+    now: &Targets,
+) -> Result<(), String> {
     let own = Own::of(undo);
     // What the job has read or changed since the checkpoint is judged by the log.
     let read = BTreeSet::from_iter(readings(undo.records()).map(|it| &it.target));
@@ -145,6 +189,14 @@ fn check_sources(Heritage { manifest, undo }: &Heritage, me: Peer, members: &[Pe
         let is_others = |disks| disks != me.disks && members.iter().any(|it| it.disks == disks);
         let is_excused =
             place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_logged(place.path());
+        let is_kept_up = |status: fs::Metadata| {
+            own.has_file(&status)
+                || status.len() > version.length
+                    && begins_with(place.path(), version).is_ok_and(|it| it != Some(false))
+        };
+        let is_excused = is_excused
+            || !is_named(place.path(), &manifest.premises, now)
+                && fs::metadata(place.path()).is_ok_and(is_kept_up);
         let arguments = manifest.premises.targets.iter().filter(|it| *it.1 == place.path);
         let links = arguments.map(|it| PathBuf::from(it.0)).filter(|it| !has_turned(&own, it));
         let mut names = iter::once(place.path().to_owned()).chain(links);

@@ -6,6 +6,8 @@
 //!
 //! Any worker may look for the one that has the lock, and no machine knows of another's locks. So each keeps all its looks. In one step
 //! of a checkpoint the log is told when the sections began, and in the next each machine logs its later looks and forgets the others.
+//!
+//! A name that comes or goes before the job has given up or lost those locks is no rival's work, and is logged as [`Record::Unguarded`].
 
 use super::looks::{answer_of, is_alike, list, question_of, without_links};
 use super::names::place_of;
@@ -36,6 +38,9 @@ pub struct Sections {
     /// When each worker last asked for a lock on each inode.
     requests: BTreeMap<(WorkerId, u64), SystemTime>,
     looks: BTreeMap<(PathBuf, Question, WorkerId), LastLook>,
+    /// The locks of each worker that was in a section as the interval began, unless any of those has been asked for again.
+    open: Vec<Vec<Lock>>,
+    unguarded: BTreeSet<PathBuf>,
 }
 
 struct LastLook {
@@ -85,6 +90,32 @@ fn guards_others(pid: u32, file: RawFd, lock: &Lock) -> bool {
 impl Sections {
     pub fn note_request(&mut self, worker: WorkerId, inode: u64, time: SystemTime) {
         self.requests.insert((worker, inode), time);
+        if self.open.iter().flatten().any(|it| it.inode == inode) {
+            self.open.clear();
+        }
+    }
+
+    /// To be called before the [beginnings](Self::beginning) of an interval.
+    pub fn forget_open(&mut self) {
+        (self.open, self.unguarded) = Default::default();
+    }
+
+    pub fn may_be_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// The records of names that have just been found changed, if all the job's sections are this machine's and are still open.
+    pub fn note_changed(&mut self, sections: usize, names: Vec<PathBuf>) -> Vec<Record> {
+        let are_held = |then: &Vec<Lock>| {
+            let now = locks::held_by(then[0].holder);
+            then.iter().all(|lock| now.iter().any(|it| it.1 == *lock))
+        };
+        if self.open.len() != sections || !self.open.iter().all(are_held) {
+            self.open.clear();
+            return Vec::new();
+        }
+        let new = names.into_iter().filter(|it| self.unguarded.insert(it.clone()));
+        new.map(|it| Record::Unguarded(it.into())).collect()
     }
 
     pub fn note(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: &Answer, is_polled: bool) {
@@ -114,10 +145,14 @@ impl Sections {
         let held = locks::held_by((disks, pid));
         let own = (worker, 0)..=(worker, u64::MAX);
         self.requests.extract_if(own, |key, _| held.iter().all(|it| it.1.inode != key.1)).for_each(drop);
-        let guards = held.iter().filter(|(file, lock)| guards_others(pid, *file, lock));
+        let guards = Vec::from_iter(
+            held.into_iter().filter(|(file, lock)| guards_others(pid, *file, lock)).map(|it| it.1),
+        );
         let time = *guards
-            .map(|it| self.requests.get(&(worker, it.1.inode)).unwrap_or(&SystemTime::UNIX_EPOCH))
+            .iter()
+            .map(|it| self.requests.get(&(worker, it.inode)).unwrap_or(&SystemTime::UNIX_EPOCH))
             .min()?;
+        self.open.push(guards);
         Some(Record::Guarding(Seen { disks, time }, time.elapsed().unwrap_or_default()))
     }
 
@@ -162,18 +197,45 @@ pub fn earliest(
     log.records_after(checkpoint).filter_map(beginning).min()
 }
 
+/// How many sections were open at a checkpoint, and the listings that they guard on these disks.
+pub fn listings(log: &UndoLog, checkpoint: CheckpointId, disks: u64) -> (usize, Vec<(PathBuf, Answer)>) {
+    let (mut sections, mut listings) = (0, Vec::new());
+    for record in log.records_after(checkpoint) {
+        match record {
+            Record::Guarding(..) => sections += 1,
+            Record::Guarded(place, Question::Entries, then) if place.disks.is_none_or(|it| it == disks) => {
+                listings.push((place.path().into(), *then.clone()))
+            }
+            _ => {}
+        }
+    }
+    (sections, listings)
+}
+
+/// The names that have come or gone in those.
+pub fn changed_in(listings: &[(PathBuf, Answer)]) -> Vec<PathBuf> {
+    listings.iter().flat_map(|(path, then)| changes(path, Question::Entries, then)).collect()
+}
+
 /// Fails if another program has changed an answer that this member can see. The job's `outputs` change by themselves.
 pub fn check(Heritage { undo, manifest }: &Heritage, me: Peer, outputs: &[PathBuf]) -> Result<(), String> {
     let polled = undo
         .records()
         .filter_map(|it| if let Record::Polled(place, _) = it { Some(place.path()) } else { None });
     let (own, polled) = (Own::of(undo), BTreeSet::from_iter(polled));
+    let unguarded = undo
+        .records_after(manifest.id)
+        .filter_map(|it| if let Record::Unguarded(name) = it { Some(Path::new(name)) } else { None });
+    let unguarded = BTreeSet::from_iter(unguarded);
     for record in undo.records_after(manifest.id) {
         let Record::Guarded(place, question, then) = record else { continue };
         let is_others = |path: &PathBuf| {
             let name =
                 without_links(path, if *question == Question::Target { *question } else { Question::Name });
-            !polled.contains(&**path) && !outputs.contains(&name) && !own.has_name(&name)
+            !polled.contains(&**path)
+                && !unguarded.contains(&**path)
+                && !outputs.contains(&name)
+                && !own.has_name(&name)
         };
         if place.disks.is_none_or(|disks| disks == me.disks)
             && let Some(path) = changes(place.path(), *question, then).into_iter().find(is_others)

@@ -33,6 +33,7 @@ impl Recorder {
     ) -> Vec<Record> {
         // All workers stand still.
         self.promptly_hashed = PROMPT_BYTES;
+        self.sections.forget_open();
         for (worker, pid) in workers {
             self.note_workplace(pid);
             self.records.extend(self.sections.beginning(worker, (self.disks, pid)));
