@@ -9,9 +9,10 @@ use super::fork_safe::ForkSafe;
 use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
 use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
-use super::{alarm, exempt, overruns, pause, prologue, user_signals};
+use super::{alarm, exempt, overruns, pause, prologue, readiness, user_signals};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
+use lockclock_sys::signal_board::Step;
 use lockclock_sys::stack::{self, Stack};
 use lockclock_sys::user_signal::{self, Header, Mark};
 use lockclock_sys::warden::PAUSE_SIGNAL;
@@ -41,6 +42,8 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 static DIVERSION: OnceLock<fn(&siginfo_t) -> bool> = OnceLock::new();
 /// Whether the program handles that without `SA_RESTART`.
 static INTERRUPTS_CALLS: AtomicBool = AtomicBool::new(false);
+/// What it has asked to be blocked meanwhile.
+static DIVERTEDS_MASK: AtomicU64 = AtomicU64::new(0);
 /// A signal that the runtime sends too, and what takes it first.
 static RESERVED: OnceLock<(c_int, Taker)> = OnceLock::new();
 static RUNNER: OnceLock<Runner> = OnceLock::new();
@@ -218,6 +221,7 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
             }
             if let (libc::SIGTERM, Some(new)) = (signal, &new) {
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
+                DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
             }
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
@@ -231,9 +235,22 @@ fn interposed(signal: c_int, action: sigaction) -> sigaction {
     if is_diverted(signal) && has_handler(&action) {
         action.sa_flags |= libc::SA_RESTART;
         // SAFETY: the set is whole.
+        held_off().for_each(|other| _ = unsafe { libc::sigaddset(&mut action.sa_mask, other) });
+    } else if holds_pause_off(signal) && has_handler(&action) {
+        // SAFETY: likewise.
         unsafe { libc::sigaddset(&mut action.sa_mask, PAUSE_SIGNAL) };
     }
     action
+}
+
+/// Whether a signal may be kept from the program for the sake of the last checkpoint. A copy could not tell that any more.
+fn holds_pause_off(signal: c_int) -> bool {
+    user_signal::ENDING.contains(&signal) && DIVERSION.get().is_some()
+}
+
+/// The signals that wait while one is diverted. Another's handler would let a pause in.
+pub fn held_off() -> impl Iterator<Item = c_int> {
+    TERMINATIONS.into_iter().filter(|&it| it != libc::SIGTERM).chain([libc::SIGCHLD, PAUSE_SIGNAL])
 }
 
 fn is_diverted(signal: c_int) -> bool {
@@ -241,14 +258,19 @@ fn is_diverted(signal: c_int) -> bool {
 }
 
 /// For a signal that is the program's after all: takes back what [`interposed`] has added to its action.
-fn undivert(context: &mut libc::ucontext_t) {
-    if INTERRUPTS_CALLS.load(Relaxed) {
+fn undivert(signal: c_int, context: &mut libc::ucontext_t) {
+    if is_diverted(signal) && INTERRUPTS_CALLS.load(Relaxed) {
         interrupt_call(context);
     }
-    // SAFETY: the set is whole.
-    if unsafe { libc::sigismember(&context.uc_sigmask, PAUSE_SIGNAL) } == 0 {
-        change_mask(libc::SIG_UNBLOCK, [PAUSE_SIGNAL]);
-    }
+    let asked = if is_diverted(signal) { DIVERTEDS_MASK.load(Relaxed) } else { u64::MAX };
+    let blocked = first_word(&context.uc_sigmask) | asked & !(1 << (PAUSE_SIGNAL - 1));
+    change_mask(libc::SIG_UNBLOCK, held_off().filter(|other| blocked >> (other - 1) & 1 == 0));
+}
+
+/// It is the kernel's whole set.
+fn first_word(set: &libc::sigset_t) -> u64 {
+    // SAFETY: a set is made of words.
+    unsafe { *std::ptr::from_ref(set).cast() }
 }
 
 /// If the kernel has stepped back to make a call again that was waiting, has that fail with `EINTR` instead.
@@ -342,7 +364,7 @@ pub fn take_handled() -> u64 {
 pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
     DIVERSION.get_or_init(|| divert);
     user_signals::leave_sigterm_alone();
-    replace_action(libc::SIGTERM, Some(action_of(libc::SIGTERM)));
+    user_signal::ENDING.into_iter().for_each(|it| _ = replace_action(it, Some(action_of(it))));
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
@@ -361,9 +383,9 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
     {
         return;
-    } else if is_diverted(signal) {
+    } else if holds_pause_off(signal) {
         // SAFETY: likewise.
-        undivert(unsafe { &mut *context.cast() });
+        undivert(signal, unsafe { &mut *context.cast() });
     }
     if is_fatal_request(signal) {
         if !has_last_words(signal) {
@@ -432,17 +454,26 @@ pub fn around_actions(ask: fn(c_int), tell: fn(c_int)) {
 pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     AROUND_ACTIONS.get().inspect(|[ask, _]| ask(signal));
     let old = replace_action(signal, new)?;
+    note_step(Step::Action, |it| it == signal && new.is_some());
     if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
         AROUND_ACTIONS.get().inspect(|[_, tell]| tell(signal));
     }
     Some(old)
 }
 
-/// Whether a signal is a duplicate, is ignored for now, or has been replayed to a program that has yet to install its handler.
+/// Counts a step towards [`readiness`]. How many a handler takes depends on when its signals come.
+pub(crate) fn note_step(step: Step, is_for: impl Fn(c_int) -> bool) {
+    if !in_handler() {
+        readiness::note_step(step, is_for);
+    }
+}
+
+/// Whether a signal is a duplicate, is ignored or withheld for now, or has come before the program and finds no handler.
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
-    Header::of(info).is(Mark::Replayed) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
+    Header::of(info).is(Mark::Early) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
         || !user_signals::admit(info) | user_signals::ignore(info.si_signo)
+        || user_signals::withhold(info)
 }
 
 fn as_handler<R>(work: impl FnOnce() -> R) -> R {

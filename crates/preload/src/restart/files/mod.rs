@@ -298,6 +298,7 @@ pub fn before(change: Change) {
                 before_command(b".", std::iter::empty());
             }
             effects::note_spawning();
+            runtime::privately(super::untouched::lend);
             if termination::adjourns() {
                 tell_warden(&FromWorker::Spawning(crate::base::signals::own_thread()));
             }
