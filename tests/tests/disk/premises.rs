@@ -1,6 +1,6 @@
 //! `--resume` never mixes two times: of a program's scripts, inputs and variables, or of its files.
 
-use crate::stoppable::{NO_CHECKPOINTS, Stoppable, assert_stopped_at};
+use crate::stoppable::{NO_CHECKPOINTS, Stoppable, assert_stopped_at, black_out};
 use lockclock_tests::{Running, Sandbox, Signal, installed, signal};
 
 const SCRIPT: &str = r#"
@@ -215,4 +215,28 @@ fn an_input_that_no_argument_names_counts_unless_others_keep_it_up() {
     assert!(said.contains("shot.par has changed since the program read it"), "{said}");
     sandbox.shell("echo 40 > shot.par").finish().success();
     assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+}
+
+#[test]
+fn a_job_that_was_killed_is_resumed_from_a_backup_by_tar() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    // A new name ends every burst of writes. In the second job one goes on until the kill.
+    let ended = SCRIPT.replace("os.write(2", "os.mkdir('made')\nos.write(2");
+    let endless = SCRIPT
+        .replace("os.write(2", "file = os.open('result', os.O_WRONLY)\nos.write(2")
+        .replace("time.sleep(0.02)", "os.pwrite(file, b'b', 0)");
+    for script in [ended, endless] {
+        let sandbox = Sandbox::new();
+        let shell = |script: &str| sandbox.shell(script).finish().success();
+        shell(&format!(
+            "cat > shot.py <<'END'\n{script}\nEND\necho VELOCITY = 1500 > model.py; echo 40 > depth"
+        ));
+        let job = start(&sandbox, "SHOT=1", "");
+        job.eventually("the program to rest", || job.stderr().contains("resting").then_some(()));
+        black_out(job);
+        shell("tar -H gnu -cf all.tar data result; rm -r data result; tar -xf all.tar; touch go");
+        assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+    }
 }

@@ -298,7 +298,12 @@ impl Machine {
         if is_resumed && self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some() {
             return Ok(());
         }
-        files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)
+        files::check_others(
+            duty,
+            &Users::new(&heritage.undo, &self.is_own_process()),
+            &self.guards,
+            is_resumed && self.term.rules().is_resuming,
+        )
     }
 
     fn is_own_process(&self) -> impl Fn(u32) -> bool + use<> {

@@ -57,9 +57,12 @@ pub fn verify(duty: &Duty) -> Result<(), String> {
 }
 
 /// Fails if going back would erase what another program has written, or take a file from under it.
-pub fn check_others(duty: &Duty, users: &Users, guards: &Guards) -> Result<(), String> {
+pub fn check_others(duty: &Duty, users: &Users, guards: &Guards, is_resumed: bool) -> Result<(), String> {
     if !duty.is_begun {
-        foreign::check(duty)?;
+        foreign::check(duty, is_resumed).map_err(|why| match is_resumed {
+            true => format!("{why}. If they have only been copied, set {TRUST_VARIABLE}=1"),
+            false => why,
+        })?;
     }
     check_nothing_is_in_use(duty, users, guards)
 }

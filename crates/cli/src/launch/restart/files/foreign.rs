@@ -83,8 +83,8 @@ struct Ledger<'a> {
     files: BTreeMap<u64, History<'a>>,
     /// The lengths and times that files had at the checkpoint, or that the job has given them. A backup has no more than these.
     stamps: BTreeSet<(u64, SystemTime)>,
-    /// The names that have had a burst without an end. Machines need not agree on inodes.
-    endless: BTreeSet<&'a Path>,
+    /// The names that have had a burst without an end, each with its file. Machines need not agree on inodes.
+    endless: BTreeMap<&'a Path, Birth>,
     children: ChildTimes,
     /// The parents whose children run, and the names that have been seen since the last child ended.
     parents: BTreeSet<(u64, u32)>,
@@ -108,8 +108,11 @@ impl<'a> Ledger<'a> {
             (now.changed, now.length) <= (it.latest.0, it.longest)
                 || now.length <= it.longest && !is_posix(path)
         };
+        let is_copied = |&(length, time): &(u64, SystemTime)| {
+            length == now.length && versions::times_of_copies(time).contains(&now.modified)
+        };
         now.length == 0
-            || self.stamps.contains(&(now.length, now.modified))
+            || self.stamps.range((now.length, now.modified)..).next().is_some_and(is_copied)
             || may_be_childs
             || self.history(now).is_some_and(is_no_later)
             || self.history(now).is_none() && !is_posix(path) && self.files.values().any(is_no_later)
@@ -117,7 +120,7 @@ impl<'a> Ledger<'a> {
 
     fn is_being_written(&self, path: &Path, now: &Stamp) -> bool {
         self.history(now).is_some_and(|it| !it.endless.is_empty())
-            || self.endless.contains(path) && !is_posix(path)
+            || self.endless.contains_key(path) && !is_posix(path)
     }
 
     /// Takes in a file that the job has seen, and tells whether that is accounted for.
@@ -146,7 +149,7 @@ impl<'a> Ledger<'a> {
         let Some(end) = end else {
             history.written.extend(Some(burst.bytes.clone()).filter(|it| !it.is_empty()));
             history.endless.push(burst);
-            self.endless.insert(burst.place.path());
+            self.endless.insert(burst.place.path(), burst.found.birth);
             return;
         };
         history.written.extend(end.bytes.iter().cloned());
@@ -271,8 +274,8 @@ fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, S
     Ok(ledger)
 }
 
-/// Fails if going back would erase what another program has written.
-pub fn check(duty: &Duty) -> Result<(), String> {
+/// Fails if going back would erase what another program has written. The files of a job that `is_resumed` may be copies.
+pub fn check(duty: &Duty, is_resumed: bool) -> Result<(), String> {
     let mut at_stake = duty.rewritten();
     at_stake.extend(duty.earliest().into_iter().filter(|it| !matches!(it.1, Was::File(..))).map(|it| it.0));
     let ledger = audit(duty, &at_stake)?;
@@ -294,7 +297,13 @@ pub fn check(duty: &Duty) -> Result<(), String> {
         }
         // Opening it makes a file server's client ask for the present time and length.
         let file = File::open(path)?;
-        let now = stamp_of(&file.metadata()?);
+        let mut now = stamp_of(&file.metadata()?);
+        if is_resumed
+            && ledger.history(&now).is_none()
+            && let Some(&original) = ledger.endless.get(path)
+        {
+            now.birth = original;
+        }
         let pieces = pieces.get(&(path, now.birth.inode)).map_or(&[][..], Vec::as_slice);
         let ranges = ledger.history(&now).filter(|_| now.length > 0 && !duty.has_spawned() && is_posix(path));
         Ok((ledger.is_as_left(path, &now) || ledger.may_have_been_written(path, &file, &now)?)

@@ -55,12 +55,15 @@ pub fn is_untouched(status: &Metadata, version: &Version) -> bool {
         == (version.length, Some(version.modified), version.stamp)
 }
 
-/// Whether a file has the time of that version, as far as a copy keeps it: `tar` and `scp` keep seconds, and other tools microseconds.
+/// Whether a file has the time of that version, as far as a copy keeps it.
 pub fn has_time_of(status: &Metadata, version: &Version) -> io::Result<bool> {
-    let nanoseconds =
-        version.modified.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.subsec_nanos());
-    let cut = |unit: u32| version.modified - Duration::new(0, nanoseconds % unit);
-    Ok([1, 100, 1_000, 1_000_000_000].map(cut).contains(&status.modified()?))
+    Ok(times_of_copies(version.modified).contains(&status.modified()?))
+}
+
+/// What a copy may keep of a file's time: `tar` and `scp` keep seconds, and other tools microseconds.
+pub fn times_of_copies(time: SystemTime) -> [SystemTime; 4] {
+    let nanoseconds = time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |it| it.subsec_nanos());
+    [1, 100, 1_000, 1_000_000_000].map(|unit| time - Duration::new(0, nanoseconds % unit))
 }
 
 fn look_at(path: &Path) -> io::Result<(Metadata, Known)> {

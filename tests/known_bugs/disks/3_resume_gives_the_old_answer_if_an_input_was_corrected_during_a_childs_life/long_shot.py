@@ -1,1 +1,0 @@
-../../../harness/long_shot.py
