@@ -146,6 +146,11 @@ pub struct Reading {
     pub seen: Seen,
 }
 
+impl Reading {
+    /// The reader of a file to which a child's command has only led, as by a pattern or a script.
+    pub const SOME_CHILD: WorkerId = WorkerId(!0);
+}
+
 /// A call that takes a name or frees one, and that fails if another program does so first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Attempt {
@@ -348,6 +353,21 @@ pub enum Record {
     Began(WorkerId, u64),
     /// This rank, or `main`, has set this signal's action so many times, and has blocked it so many times.
     Readied(WorkerId, i32, [u8; 2]),
+    /// A call is to take a name away by a rename, which tells it from another program's. Then it has [`Self::Won`].
+    Taking {
+        /// Which call.
+        attempt: Attempt,
+        /// The name.
+        place: Place,
+        /// What has it now.
+        birth: Birth,
+        /// Its next name.
+        to: OsString,
+        /// Whether that is in a directory of the warden's, where it is to be unlinked.
+        is_binned: bool,
+    },
+    /// This name has come or gone while the job still had the locks of [`Self::Guarding`], so they do not guard it.
+    Unguarded(OsString),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -375,7 +395,7 @@ impl Record {
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
-            Self::Guarding(..) | Self::Guarded(..) => None,
+            Self::Guarding(..) | Self::Guarded(..) | Self::Unguarded(_) | Self::Taking { .. } => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
@@ -509,13 +529,22 @@ impl UndoLog {
         self.0.iter().map(|(_, record)| record.unwrapped())
     }
 
-    /// The stashes that have its [`OldBytes`].
+    /// The stashes that have its [`OldBytes`], and its [bins](Self::bins).
     pub fn stashes(&self) -> BTreeSet<PathBuf> {
         let stash_of = |record: &Record| match record {
             Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
             _ => None,
         };
-        self.records().filter_map(stash_of).collect()
+        self.records().filter_map(stash_of).chain(self.bins()).collect()
+    }
+
+    /// The directories into which files are [taken](Record::Taking) to be unlinked.
+    pub fn bins(&self) -> BTreeSet<PathBuf> {
+        let bin_of = |record: &Record| match record {
+            Record::Taking { to, is_binned: true, .. } => Path::new(to).parent().map(Into::into),
+            _ => None,
+        };
+        self.records().filter_map(bin_of).collect()
     }
 
     /// The process id that the program [knows](Record::KnowsId).

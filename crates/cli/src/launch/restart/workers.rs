@@ -1,7 +1,8 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
 use super::files::arguments::ChildrensWork;
-use super::files::{Recorder, claims, inodes, looks, own, resolve};
+use super::files::reach::Command;
+use super::files::{Recorder, claims, inodes, looks, own, resolve, sections};
 use super::lineage::bears_mark;
 use super::logging::record;
 use super::network::ACCEPT_GAP;
@@ -34,6 +35,8 @@ const HASHING_POLL: Duration = Duration::from_millis(100);
 const HASHING_REST: u32 = 3;
 /// How often it looks which locks on files have been given up. One that is taken again sooner needs no new record.
 const LOCKS_POLL: Duration = Duration::from_millis(100);
+/// How many times longer than it took to list what a lock guards the next listing waits.
+const LISTING_REST: u32 = 100;
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {
@@ -46,7 +49,7 @@ impl Door {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
         let (term, accepting) = (term.clone(), listener.try_clone()?);
-        for chore in [hash_inputs, watch_locks, super::user_signals::pass_on] {
+        for chore in [hash_inputs, watch_locks, watch_listings, super::user_signals::pass_on] {
             let term = term.clone();
             threads::spawn(move || chore(&term));
         }
@@ -121,7 +124,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
         let mut needs_flush = false;
         record(term, |recorder| {
-            let records = recorder.prepare_burst(id, pid, change, writer);
+            let records = recorder.prepare_burst(term.me(), id, pid, change, writer);
             needs_flush = file.is_some_and(|file| recorder.needs_flush(pid, file));
             records
         })?;
@@ -182,17 +185,29 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     && !matches!(&change, Change::Directory(name) if resolve(pid, name).is_some_and(|it| claims::loses_setgid(&it)));
                 let claimed = claims::name_claimed_by(pid, &change);
                 let mut is_taken = false;
-                let (attempt, mut is_marked) = (Attempt { connection, number }, false);
+                let (attempt, mut is_marked, mut bin) = (Attempt { connection, number }, false, None);
                 let (_, lease) = while_unmade(term, attempt, |recorder| {
-                    let mut records = recorder.prepare_attempt(attempt, id, pid, change);
+                    let mut records = recorder.prepare_attempt(attempt, id, pid, change.clone());
                     is_taken = claimed.is_some_and(|path| recorder.has_found_taken(&path));
-                    records.extend(
-                        can_mark.then(|| recorder.mark(attempt)).flatten().inspect(|_| is_marked = true),
-                    );
+                    records.extend(match &change {
+                        Change::Move(from, to) => {
+                            recorder.mark_taking(attempt, pid, from, Some(to)).map(|it| it.0)
+                        }
+                        _ if !can_mark => None,
+                        Change::Removal(name) => {
+                            recorder.mark_taking(attempt, pid, name, None).map(|(record, to)| {
+                                bin = Some(to);
+                                record
+                            })
+                        }
+                        _ => recorder.mark(attempt).inspect(|_| is_marked = true),
+                    });
                     records
                 })?;
                 let answer = if is_taken {
                     ToWorker::Taken
+                } else if let Some(name) = bin {
+                    ToWorker::Bin(lease, name.into())
                 } else if is_marked {
                     ToWorker::Mark(lease)
                 } else {
@@ -252,7 +267,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
             FromWorker::Command(directory, arguments) => {
-                recorder.lock().expect("a panic aborts").note_command(pid, directory.as_ref(), &arguments);
+                let command = Command::new(pid, directory, arguments);
+                recorder.lock().expect("a panic aborts").note_command(pid, &command);
+                if term.warden.folder.is_some() {
+                    let children = term.with(|state| state.run.workers.children.clone())?;
+                    children.lock().expect("a panic aborts").note_command(pid, command);
+                }
                 grant()?;
                 settle_looks()?
             }
@@ -450,6 +470,34 @@ fn watch_locks(term: &Term) -> Result<(), Over> {
             record(term, Recorder::end_idle_bursts)?;
         }
         thread::sleep(LOCKS_POLL);
+    }
+}
+
+/// Tells the log of the names that come and go while the job is still in the sections of its last checkpoint.
+fn watch_listings(term: &Term) -> Result<(), Over> {
+    loop {
+        let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+        let open = Some(recorder.lock().expect("a panic aborts"))
+            .filter(|it| it.sections.may_be_open())
+            .map(|it| it.interval);
+        let mut rest = LOCKS_POLL;
+        if let Some(interval) = open {
+            // Only a whole checkpoint has every machine's sections.
+            let guarded = term.with(|state| {
+                let heritage = state.logic.heritage.as_ref().filter(|it| it.manifest.id == interval)?;
+                Some(sections::listings(&heritage.undo, interval, term.me().disks))
+            })?;
+            if let Some((count, listings)) = guarded {
+                let (start, names) = (Instant::now(), sections::changed_in(&listings));
+                rest = rest.max(start.elapsed() * LISTING_REST);
+                // With nothing to watch, it is as if the sections had ended.
+                let count = if listings.is_empty() { 0 } else { count };
+                record(term, |it| {
+                    if it.interval == interval { it.sections.note_changed(count, names) } else { Vec::new() }
+                })?;
+            }
+        }
+        thread::sleep(rest);
     }
 }
 

@@ -17,7 +17,7 @@ use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{birth_of, caches, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Peer, Place, Reading, Record, Version};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name, Outcome, Writer};
 use rustix::fs::{fstat, tell};
@@ -189,6 +189,7 @@ impl Recorder {
     /// The same for a change to one file. The `writer` is to [tell its outcome](Self::note_outcome).
     pub fn prepare_burst(
         &mut self,
+        warden: Peer,
         worker: WorkerId,
         pid: u32,
         change: Change,
@@ -224,7 +225,7 @@ impl Recorder {
             }
             if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
                 let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
-                self.records.extend(self.bursts.prepare(self.disks, call));
+                self.records.extend(self.bursts.prepare(warden, call));
             }
         }
         self.take_records()
@@ -290,6 +291,29 @@ impl Recorder {
         let (_, known) = pending.known.first_key_value().filter(|it| is_posix(it.0))?;
         pending.is_marked = true;
         Some(Record::Claim(attempt, known.place.clone()))
+    }
+
+    /// The same for one that is about to rename what has this name, or to unlink it. Then it is to be renamed to the name that is given.
+    pub fn mark_taking(
+        &mut self,
+        attempt: Attempt,
+        pid: u32,
+        from: &Name,
+        to: Option<&Name>,
+    ) -> Option<(Record, PathBuf)> {
+        let (pending, from) =
+            (self.pending.get_mut(&attempt).filter(|_| !self.has_given_up)?, resolve(pid, from)?);
+        let place = pending.known.get(&from).filter(|_| is_posix(&from))?.place.clone();
+        let now = fs::symlink_metadata(&from).ok()?;
+        // A checkpoint knows a removed file that is open by its last name.
+        let is_open = || sight::descriptors_on(pid, &now).next().is_some();
+        let (to, is_binned) = match to {
+            Some(to) => (resolve(pid, to)?, false),
+            None if now.is_file() && !is_open() => (self.stashes.name_in_bin(&from, now.dev())?, true),
+            None => return None,
+        };
+        pending.is_marked = true;
+        Some((Record::Taking { attempt, place, birth: birth_of(&now), to: to.clone().into(), is_binned }, to))
     }
 
     /// Whether the attempt that has just been prepared has found this name taken, and so has no record of it.
