@@ -1,0 +1,7 @@
+subroutine show(setting)
+    class(*) :: setting
+    select type (setting)
+    type is (integer)
+        print *, setting
+    end select
+end
