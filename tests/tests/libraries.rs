@@ -341,6 +341,9 @@ fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/closing_children.c", &["-fopenmp"]);
     compare_in(&sandbox, "./closing_children");
+    let stale = "mkdir old; echo '#!/absent' > old/true; chmod +x old/true; PATH=$PWD/old:$PATH";
+    let job = sandbox.shell(&format!("{stale} ./lockclock run -- ./closing_children"));
+    assert_eq!(job.finish().success(), "RIGHT 60 children succeeded\n");
 }
 
 #[test]
@@ -367,4 +370,11 @@ fn a_library_inherits_the_rpath_of_the_one_that_needs_it_whatever_the_loader_is_
         build 'int solve(void); int main(void) { return solve(); }' -lsolver -Wl,-rpath,$PWD,-rpath-link,private,-dynamic-linker,$PWD/ld.so"#;
     sandbox.shell(build).finish().success();
     compare_in(&sandbox, "./a.out");
+}
+
+#[test]
+fn the_signal_for_a_threads_asynchronous_write_has_its_native_code() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/announced_write.c", &[]);
+    compare_in(&sandbox, "./announced_write");
 }

@@ -105,6 +105,9 @@ fn a_fortran_file_is_unknown_if_gfortran_hides_a_volatile_access() {
     }
     assert_eq!(build("-O2 -flto", "done(n) = 1"), ["tell.f90"]);
     assert!(build("-fno-atomic-volatile", "done(n) = 1").is_empty());
+    assert!(
+        build("-O0", "class(*) :: n; select type (n); type is (integer); print *, n; end select").is_empty()
+    );
     let shown =
         "integer, volatile :: own; flags = 0; flags(n) = flag; whole%part = plain; call lend(flag, flags(n))
         !$omp parallel\nown = flag + near\n!$omp end parallel\nread *, plain; print *, flag";

@@ -31,10 +31,11 @@ fn behind_pointer(body: &str) -> Option<&str> {
     let is_followed_plainly =
         |pointer| body.contains(&format!("  *{pointer} = ")) || body.contains(&format!(" = *{pointer};"));
     let mut loads = regex!(r"(?m)^  (\S+) =(\{v\}|) (.*);$").captures_iter(body).map(|it| it.extract().1);
-    let [.., source] = loads.find(|&[pointer, volatile, _]| {
-        to_volatile
-            .get(pointer)
-            .is_some_and(|&is_so| !volatile.is_empty() || is_so && is_followed_plainly(pointer))
+    let [.., source] = loads.find(|&[pointer, volatile, source]| {
+        !source.contains("CLOBBER")
+            && to_volatile
+                .get(pointer)
+                .is_some_and(|&is_so| !volatile.is_empty() || is_so && is_followed_plainly(pointer))
     })?;
     let variable = source.rsplit("->").next()?;
     Some(variable.strip_suffix(".data").unwrap_or(variable))

@@ -172,8 +172,14 @@ interposers! {
     fn [posix_spawnp](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
     ) -> c_int as real => {
-        let path = spawn_texts::on_path(CStr::from_ptr(path), actions.as_ref());
-        spawn(real, child, path, actions, attributes, arguments, environment)
+        let mut error = 0;
+        for path in spawn_texts::on_path(CStr::from_ptr(path), actions.as_ref()) {
+            error = spawn(real, child, path, actions, attributes, arguments, environment);
+            if ![libc::ENOENT, libc::EACCES].contains(&error) {
+                break;
+            }
+        }
+        error
     };
     /// The trap does not see the child that will use the descriptor. The child's standard streams are this thread's own.
     fn [posix_spawn_file_actions_adddup2](actions: Actions, from: c_int, to: c_int) -> c_int as real

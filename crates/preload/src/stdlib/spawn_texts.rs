@@ -40,31 +40,32 @@ fn with_private_variables<R>(run: impl FnOnce() -> R) -> R {
     })
 }
 
-/// What `posix_spawnp` would run for `name`. Its child could not read `PATH`, since even the variable `environ` may be shared.
+/// What `posix_spawnp` would try for `name`, in order. Its child could not read `PATH`, since even the variable `environ` may be shared.
 ///
 /// # Safety
 /// libc must have filled the actions.
-pub unsafe fn on_path(name: &CStr, actions: Option<&posix_spawn_file_actions_t>) -> CString {
+pub unsafe fn on_path(name: &CStr, actions: Option<&posix_spawn_file_actions_t>) -> Vec<CString> {
     if !in_program() || name.is_empty() || name.to_bytes().contains(&b'/') {
-        return name.to_owned();
+        return vec![name.to_owned()];
     }
     // SAFETY: the caller's promise.
     let moves = actions.is_some_and(|it| unsafe { PrivateActions::of(it) }.changes_directory());
     let search = std::env::var_os("PATH").unwrap_or("/bin:/usr/bin".into());
-    let mut refused = None;
+    let (mut found, mut refused) = (Vec::new(), None);
     for folder in std::env::split_paths(&search) {
         if moves && folder.is_relative() {
-            return name.to_owned();
+            found.push(name.to_owned());
+            break;
         }
         let file = Path::new(".").join(folder).join(OsStr::from_bytes(name.to_bytes()));
         let text = CString::new(file.as_os_str().as_bytes()).expect("a variable has no zero byte");
         if file.is_file() && rustix::fs::access(&file, rustix::fs::Access::EXEC_OK).is_ok() {
-            return text;
+            found.push(text);
         } else if refused.is_none() || file.exists() {
             refused = Some(text);
         }
     }
-    refused.expect("even an empty PATH has one folder")
+    if found.is_empty() { Vec::from_iter(refused) } else { found }
 }
 
 pub type Texts = *const *const c_char;

@@ -200,7 +200,9 @@ pub fn send_to_program(call: SystemCall) -> Emulated {
     } else if !SIGNALS.contains(&signal) {
         return Some(if signal == 0 { Ok(0) } else { Err(Errno::INVAL) });
     }
-    let sent = Sent { value: call.words(2).map(|[_, _, _, value]| value as usize), ..Sent::plain(signal) };
+    let info = call.words::<6>(2).map(|words| words.map(|it| it as usize));
+    let origin = info.filter(|&[_, code, ..]| code as c_int == libc::SI_ASYNCIO);
+    let sent = Sent { signal, value: info.map(|[_, _, _, value, ..]| value), origin };
     let (only, is_blocked) = (Signals(0).with(signal), Signals::blocked().has(signal));
     // Linux prefers `main`, and programs wake it so. But a deputy could take the signal of a trap there, since nobody blocks that. And
     // a handler there would wait for what the sender's section holds back.

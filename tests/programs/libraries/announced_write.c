@@ -17,10 +17,9 @@ static void *save(void *unused) {
     return NULL;
 }
 
-int main(int argc, char **argv) {
+int main(void) {
     pthread_t thread;
     sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = note, .sa_flags = SA_SIGINFO}, NULL);
-    if (argv[1][0] == 'c') save(NULL);
-    else if (!pthread_create(&thread, NULL, save, NULL)) pthread_join(thread, NULL);
+    if (!pthread_create(&thread, NULL, save, NULL)) pthread_join(thread, NULL);
     printf("%s si_code is %d, and SI_ASYNCIO is %d\n", code == SI_ASYNCIO ? "RIGHT" : "WRONG", code, SI_ASYNCIO);
 }

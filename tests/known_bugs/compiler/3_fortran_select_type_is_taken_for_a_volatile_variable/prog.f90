@@ -1,7 +1,0 @@
-subroutine show(setting)
-    class(*) :: setting
-    select type (setting)
-    type is (integer)
-        print *, setting
-    end select
-end
