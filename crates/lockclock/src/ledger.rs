@@ -3,7 +3,7 @@
 //! Such a change is saved at once, and the rest of its section only at the unlock. So its old value is saved with it, in an entry, and a
 //! *receipt* for that is written as a part of the section. A job that resumes takes back the changes that have no receipts, latest first.
 //!
-//! Why no other write is lost. A change is taken back only if no later one of those bytes stands, and they still hold what it stored.
+//! Why no other write is lost. A change is taken back only if no other rank has loaded it, no later one of those bytes stands, and they still hold what it stored.
 
 use crate::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -121,7 +121,7 @@ impl Ledger {
     }
 
     /// The changes of these bytes before the entry with this number will never be taken back.
-    fn let_stand(&self, bytes: &Range<usize>, number: u64) {
+    pub fn let_stand(&self, bytes: &Range<usize>, number: u64) {
         for (slot, entry) in self.slots().filter(|(_, it)| it.number < number && it.overlaps(bytes)) {
             self.entries[slot].set(Entry { end: entry.start, ..entry });
         }

@@ -155,8 +155,21 @@ pub(super) fn pass_on() {
     SENDING.with(|()| runtime::interrupts::send());
 }
 
-/// An atomic load. A thread that does not stand still for other ranks' changes must make it between two of them, or else under their lock.
+/// An atomic load. This rank may act on what it sees, so no job that resumes may take that back.
 pub(super) fn load(word: Word) -> u128 {
+    let value = load_whole(word);
+    if runtime::welcome().run != 0
+        && !runtime::is_another_threads_turn()
+        && !runtime::in_handler()
+        && let Some(ledger) = ledger::open().filter(|ledger| ledger.is_in_doubt(&word.range()))
+    {
+        atomically(&[], || ledger.let_stand(&word.range(), u64::MAX));
+    }
+    value
+}
+
+/// A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
+fn load_whole(word: Word) -> u128 {
     loop {
         if let Some(value) = (0..TRIES_OF_A_LOAD).find_map(|_| runtime::interrupts::between(|| word.load())) {
             return value;
