@@ -1,5 +1,6 @@
 //! The command as its users meet it: launching, watching and ending jobs, and what it says when it cannot.
 
+mod answered_signals;
 mod basics;
 mod doctor;
 mod ending_signals;

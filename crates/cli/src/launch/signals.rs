@@ -8,6 +8,7 @@
 //! - It is a second Ctrl-C, or SIGQUIT.
 
 use super::event::Interrupted;
+use crate::terminal::say;
 use crate::threads;
 use lockclock_sys::descriptor::{is_output_full, widen_output};
 use lockclock_sys::user_signal::{self, DELAY, UserSignal, is_ignored};
@@ -65,8 +66,7 @@ struct State {
     received: BTreeMap<i32, (UserSignal, Instant)>,
     /// When each was last known to be for the whole job.
     for_job: BTreeMap<i32, Instant>,
-    /// When each first reached a worker here, under `restart`.
-    first_delivered: BTreeMap<i32, Instant>,
+    has_given_up: bool,
     /// How many may yet interrupt this process, or have.
     undecided: usize,
 }
@@ -198,18 +198,24 @@ pub fn note_for_job(signal: i32) {
     change(|state| _ = state.for_job.insert(signal, Instant::now()));
 }
 
-/// Says that a worker on this machine has had this signal, and did not ignore it.
-pub fn note_delivered(signal: i32) {
-    state().first_delivered.entry(signal).or_insert_with(Instant::now);
+/// To be told of the first SIGTERM that asks for a last checkpoint. No absent program can give one, and the one before is on the disks.
+pub fn note_adjourning() {
+    // Without a free thread it waits as long as the job does.
+    let _ = threads::spawn_within(Duration::ZERO, || {
+        loop {
+            drop(CHANGED.wait_while(state(), |state| state.stage != Stage::Absent));
+            if !comes_true(ABSENCE, |state| state.stage != Stage::Absent) {
+                change(|state| state.has_given_up = true);
+                say("stopped while the job could not go on; run the same command with --resume");
+                return interrupt(SIGTERM);
+            }
+        }
+    });
 }
 
-/// Whether the program has yet to outlive the first Ctrl-C or hangup. Resumed from its answer to that, it would only end again.
-pub fn may_be_ending() -> bool {
-    /// SIGHUP more often means something else.
-    const SECONDS: [(i32, u64); 2] = [(SIGINT, 3600), (SIGHUP, 600)];
-    SECONDS.into_iter().filter(|&(signal, _)| !is_idle_hangup(signal)).any(|(signal, seconds)| {
-        state().first_delivered.get(&signal).is_some_and(|came| came.elapsed().as_secs() < seconds)
-    })
+/// Whether that SIGTERM is to end this process at once.
+pub fn has_given_up() -> bool {
+    state().has_given_up
 }
 
 /// Waits while this machine may be shutting down, and for ever if it is. What its workers make of that must not be committed.

@@ -27,8 +27,6 @@ pub enum Failure {
 pub const HAS_ENDED: &str = "the job has ended";
 /// How the obstacle ends that no waiting removes: the signal that stops the job has changed the program's course.
 pub const HAS_SEEN_SIGTERM: &str = "has seen a child fail, or a pipe or socket end, as SIGTERM came";
-/// An obstacle that may arise at any stage of a checkpoint, and only puts it off.
-pub const MAY_BE_ENDING: &str = "the program may be ending in answer to SIGINT or SIGHUP";
 /// What is in the way of a checkpoint that does not fit.
 pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 

@@ -462,7 +462,9 @@ impl<D: Driver> Initiator<'_, D> {
         if is_resumable && self.news()?.1 {
             return self.adjourn().await;
         }
-        if is_resumable && is_imposed(&ending) {
+        // Then the job that resumes must know of it.
+        let is_answer = term.change(|state| state.heritage.iter().any(|it| it.is_answer(&ending)))?;
+        if is_resumable && is_imposed(&ending) && !is_answer {
             let reason = ending.reason.map(|it| format!("{it}; --resume goes on from checkpoint {count}"));
             return term.change(|state| state.agreement.end(Ending { reason, ..ending }));
         }
@@ -529,9 +531,7 @@ impl<D: Driver> Initiator<'_, D> {
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
         match self.ask(Order::Store).await? {
             Ok(_) => Ok(Manifest { cost, workers, ..manifest }),
-            Err(what)
-                if what == HAS_ENDED || what == super::MAY_BE_ENDING || what.ends_with(HAS_SEEN_SIGTERM) =>
-            {
+            Err(what) if what == HAS_ENDED || what.ends_with(HAS_SEEN_SIGTERM) => {
                 Err(Failure::Obstacle(what))
             }
             Err(what) => Err(self.term.stop(what).into()),

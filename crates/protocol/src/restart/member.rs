@@ -134,6 +134,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
         }
         term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
+        term.change(|state| state.offered_earlier = None)?;
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }

@@ -18,6 +18,7 @@ mod chores;
 mod custody;
 mod cut;
 mod driver;
+mod earlier;
 mod election;
 mod initiator;
 mod input;
@@ -44,8 +45,7 @@ pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, doubles_of, note_pass};
 pub use driver::{
-    Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, MAY_BE_ENDING, Over, Remark,
-    Rules, Which,
+    Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
 };
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};

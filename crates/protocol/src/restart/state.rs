@@ -35,6 +35,8 @@ pub struct State {
     pub unmade: BTreeSet<Attempt>,
     /// Machines have left in good order, and no worker has been started since.
     pub has_parted: bool,
+    /// The checkpoint from before a signal that it has offered to resume from, for as long as its disk has a later one too.
+    pub offered_earlier: Option<CheckpointId>,
     /// What lasts for one incarnation.
     pub run: Run,
 }
@@ -138,6 +140,7 @@ impl State {
             run,
             is_output_cut: false,
             has_parted: false,
+            offered_earlier: None,
         };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
@@ -146,7 +149,9 @@ impl State {
     fn adopt(&mut self, Saved { heritage, origin, shares, shown, is_adopted }: Saved) {
         let (incarnation, heritage) = heritage.unzip();
         self.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
-        self.heritage = heritage.map(|it| Heritage { manifest: it.manifest.reopened(), ..it });
+        let reopened = heritage.map(|it| it.reopened(&shares.sizes().into_keys().collect()));
+        self.offered_earlier = reopened.as_ref().filter(|it| it.1).map(|it| it.0.manifest.id);
+        self.heritage = reopened.map(|it| it.0);
         (self.kept, self.shares) = (shares.sizes().into_keys().filter(|_| !is_adopted).collect(), shares);
     }
 
@@ -204,8 +209,7 @@ impl State {
     /// Makes the checkpoint that has been proposed the last, and drops what only the one before it needs.
     pub fn commit(&mut self) -> &Heritage {
         let heritage = self.heritage.as_mut().expect("it has been recovered");
-        heritage.manifest = self.run.proposal.take().expect("one has been proposed");
-        heritage.undo.forget_before(heritage.manifest.resumes_from());
+        heritage.advance(self.run.proposal.take().expect("one has been proposed"));
         self.kept.retain(|id| id.0 == heritage.manifest.id);
         self.shares.keep_only(heritage.manifest.id);
         heritage

@@ -348,11 +348,17 @@ pub enum Record {
     Began(WorkerId, u64),
     /// This rank, or `main`, has set this signal's action so many times, and has blocked it so many times.
     Readied(WorkerId, i32, [u8; 2]),
+    /// With `--data`: the program has had this signal from outside.
+    Signalled(i32),
+    /// The checkpoint from before such a signal. This outlasts the later ones.
+    Earlier(Box<super::earlier::Earlier>),
+    /// The job's files could not be put back to that.
+    EarlierRefused,
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UndoLog(Vec<(CheckpointId, Record)>);
+pub struct UndoLog(pub(super) Vec<(CheckpointId, Record)>);
 
 impl Place {
     /// Its name.
@@ -391,6 +397,7 @@ impl Record {
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
+            Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
@@ -398,10 +405,11 @@ impl Record {
     }
 
     /// Whether it is kept as it is when a later checkpoint is whole.
-    fn lasts(&self) -> bool {
+    pub(super) fn lasts(&self) -> bool {
         matches!(
             self,
             Self::KnowsId(_)
+                | Self::Earlier(_)
                 | Self::Renumbered(_)
                 | Self::Surroundings(..)
                 | Self::Began(..)
@@ -515,7 +523,9 @@ impl UndoLog {
             Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
             _ => None,
         };
-        self.records().filter_map(stash_of).collect()
+        let earlier =
+            self.records().filter_map(|it| if let Record::Earlier(it) = it { Some(it) } else { None });
+        self.records().filter_map(stash_of).chain(earlier.flat_map(|it| it.undo.stashes())).collect()
     }
 
     /// The process id that the program [knows](Record::KnowsId).
@@ -548,8 +558,12 @@ impl UndoLog {
 
     /// Those of the changes that have not been undone, the earliest first.
     pub fn outstanding(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.outstanding_entries().iter().map(|(_, record)| record.unwrapped())
+    }
+
+    pub(super) fn outstanding_entries(&self) -> &[(CheckpointId, Record)] {
         let mark = self.0.iter().rposition(|(_, record)| matches!(record, Record::PutBack));
-        self.0[mark.map_or(0, |it| it + 1)..].iter().map(|(_, record)| record.unwrapped())
+        &self.0[mark.map_or(0, |it| it + 1)..]
     }
 
     /// What the program has done that cannot be undone.

@@ -146,8 +146,11 @@ impl Folder {
     /// Writes the heritage as it stands in an incarnation, and removes the shares that it does not need.
     pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
         self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
-        let needed = Self::prefix(heritage.manifest.resumes_from());
-        let mut others = Self::share_names(&self.claim)?.into_iter().filter(|it| !it.starts_with(&needed));
+        let needed =
+            heritage.earlier_id().into_iter().chain([heritage.manifest.resumes_from()]).map(Self::prefix);
+        let mut others = Self::share_names(&self.claim)?
+            .into_iter()
+            .filter(|name| !needed.clone().any(|it| name.starts_with(&it)));
         others.try_for_each(|name| self.claim.remove(&name))?;
         // What this machine is to hold of them is in its own folder by now.
         let adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
@@ -186,7 +189,9 @@ impl Folder {
             |(incarnation, it): &(u32, Heritage)| (*incarnation, it.manifest.id, it.undo.records().count());
         let heritage = claims().filter_map(|claim| self.heritage(claim)).max_by_key(progress);
         let mut shares = Shares::default();
-        claims().for_each(|claim| self.read_shares(claim, &mut shares));
+        let unwanted =
+            heritage.as_ref().filter(|it| !it.1.prefers_earlier()).and_then(|it| it.1.earlier_id());
+        claims().for_each(|claim| self.read_shares(claim, unwanted, &mut shares));
         // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
         let end =
             heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
@@ -232,10 +237,11 @@ impl Folder {
         })
     }
 
-    fn read_shares(&self, claim: &Claim, shares: &mut Shares) {
+    fn read_shares(&self, claim: &Claim, unwanted: Option<CheckpointId>, shares: &mut Shares) {
         let warn = |error: &io::Error| say(format_args!("{} is not used: {error}", claim.path().display()));
         let names = Self::share_names(claim).inspect_err(warn).unwrap_or_default();
-        for name in names.into_iter().filter(|name| !name.ends_with(DRAFT)) {
+        let is_wanted = |name: &String| unwanted.is_none_or(|it| !name.starts_with(&Self::prefix(it)));
+        for name in names.into_iter().filter(|name| !name.ends_with(DRAFT) && is_wanted(name)) {
             self.read(claim, &name, |file| {
                 while !file.fill_buf()?.is_empty() {
                     shares.take(next(file)?);

@@ -378,8 +378,9 @@ impl<'a> Head<'a> {
                 None => self.ask(vec![asker], 0),
             },
             // `timeout` and batch scripts send it more than once.
-            Event::Signal(SIGTERM) if self.setting.data.is_some() => {
+            Event::Signal(SIGTERM) if self.setting.data.is_some() && !signals::has_given_up() => {
                 if !std::mem::replace(&mut self.is_adjourning, true) {
+                    signals::note_adjourning();
                     tell_all(&self.wardens, &Down::Adjourn);
                 }
             }

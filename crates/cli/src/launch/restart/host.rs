@@ -301,6 +301,19 @@ impl Machine {
         files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)
     }
 
+    /// If it is the checkpoint from before a signal that cannot be resumed, the next try is left to the last one.
+    fn refuse(&self, heritage: &Heritage, what: String) -> Failure {
+        let is_earlier =
+            self.term.warden.with(|state| state.logic.offered_earlier == Some(heritage.manifest.id));
+        let folder = self.term.warden.folder.as_ref().filter(|_| is_earlier);
+        match folder.map(|it| it.keep_records(self.term.incarnation.attempt(0), &[Record::EarlierRefused])) {
+            Some(Ok(())) => Failure::Obstacle(format!(
+                "{what}. That checkpoint is from before a signal which the program may have answered; another --resume goes on from the last"
+            )),
+            _ => Failure::Obstacle(what),
+        }
+    }
+
     fn is_own_process(&self) -> impl Fn(u32) -> bool + use<> {
         let (_, founder) = self.term.command();
         move |pid| bears_mark(pid, founder)
@@ -403,7 +416,7 @@ impl Host for Machine {
             self.check_others(&duty, heritage)?;
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
         };
-        self.duty = verify().map_err(Failure::Obstacle)?;
+        self.duty = verify().map_err(|what| self.refuse(heritage, what))?;
         Ok(())
     }
 
@@ -538,7 +551,7 @@ impl Host for Machine {
         if self.term.with(|state| state.run.workers.is_ending)? {
             return Err(Failure::Obstacle(restart::HAS_ENDED.into()));
         }
-        self.term.with(|state| state.check_answering())??;
+        super::user_signals::check_passed_on(&self.term)?;
         self.term.with(|state| {
             state.run.workers.is_pausing = true;
             for worker in state.run.workers.all.values_mut() {
@@ -583,6 +596,7 @@ impl Host for Machine {
             self.halt(written).await?;
         }
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
+        super::user_signals::check_passed_on(term)?;
         super::user_signals::read_boards(term)?;
         // A later attempt would find nothing left to sync, and take the lost bytes for saved.
         let changed = self.sync_changes(Some(id)).map_err(|failure| match failure {

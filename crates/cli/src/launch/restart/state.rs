@@ -69,7 +69,6 @@ pub struct State {
     pub has_lost_srun: bool,
     /// Why it has asked the job to go on without it, until the next incarnation.
     pub disk_error: Option<String>,
-    has_data: bool,
 }
 
 impl State {
@@ -94,14 +93,6 @@ impl State {
         };
         if is_cause(self.signalled, true) || is_cause(self.asked_to_stop, false) {
             return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
-        }
-        self.check_answering()
-    }
-
-    /// Fails if a checkpoint on disk from before a Ctrl-C or a hangup is worth more than one from now.
-    pub fn check_answering(&self) -> Result<(), Failure> {
-        if self.has_data && self.can_go_back() && crate::launch::signals::may_be_ending() {
-            return Err(Failure::Obstacle(restart::MAY_BE_ENDING.into()));
         }
         Ok(())
     }
@@ -137,7 +128,6 @@ impl Warden {
             is_machine_signalled: false,
             has_lost_srun: false,
             disk_error: None,
-            has_data: folder.is_some(),
         });
         let changed = Condvar::new();
         Self {
@@ -479,16 +469,22 @@ impl Driver for Term {
 
     fn commit(&self) -> Result<Result<(), String>, Over> {
         let _journal = self.lock_journal();
-        let (heritage, checkpoint, mut void) = self.change(|state| {
+        let (heritage, checkpoint, mut void, needed) = self.change(|state| {
             let earlier = state.heritage.as_ref().map(|it| it.undo.stashes()).unwrap_or_default();
             let heritage = state.commit();
-            let void = &earlier - &heritage.undo.stashes();
-            (self.warden.folder.as_ref().map(|_| heritage.clone()), heritage.manifest.resumes_from(), void)
+            let needed = heritage.undo.stashes();
+            let void = &earlier - &needed;
+            (
+                self.warden.folder.as_ref().map(|_| heritage.clone()),
+                heritage.manifest.resumes_from(),
+                void,
+                needed,
+            )
         })?;
         let keep = |heritage| self.write(|folder| folder.keep_heritage(&self.incarnation, &heritage));
         Ok(heritage.map_or(Ok(()), keep).inspect(|()| {
             let mut own = self.warden.stashes.lock().expect("a panic aborts");
-            void.extend(own.extract_if(.., |it| it.0 < checkpoint).map(|it| it.1));
+            void.extend(own.extract_if(.., |it| it.0 < checkpoint && !needed.contains(&it.1)).map(|it| it.1));
             self.warden.lock().void_stashes.append(&mut void);
         }))
     }

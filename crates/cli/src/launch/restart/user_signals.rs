@@ -13,7 +13,7 @@ use crate::launch::signals;
 use crate::threads;
 use lockclock_node::sendings::{Claim, REPEAT, Sendings};
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::restart::{CheckpointId, Driver, Over};
+use lockclock_protocol::restart::{CheckpointId, Driver, Failure, Over, Record};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::signal_board::Steps;
 use lockclock_sys::user_signal::{DELAY, Mark, PAIRING, PASSED, UserSignal};
@@ -166,14 +166,12 @@ pub fn read_boards(term: &Term) -> Result<(), Over> {
         return Ok(());
     }
     let recorder = recorder.lock().expect("a panic aborts");
-    let News { records, direct } =
+    let News { mut records, direct } =
         boards.take_news(|sender| bears_mark(sender, term.incarnation.founder.boot));
     for (signal, workers) in direct {
         let taken = Taken { signal, workers, follows: recorder.interval };
         add_taken(taken.clone());
-        if !term.with(|state| state.has_had_sigterm())? {
-            signals::note_delivered(signal.number);
-        }
+        records.extend(record_of(term, signal));
         // One that asks for an end may mean that this machine is shutting down, and is not to outlive it.
         if !signal.asks_for_end() && kept().iter().any(|it| it.only.is_some() && it.signal == signal) {
             let others = (0..term.warden.setting.job.machines).filter(|&it| it != term.me().machine);
@@ -181,6 +179,22 @@ pub fn read_boards(term: &Term) -> Result<(), Over> {
         }
     }
     complete(term.log(recorder.interval, records))
+}
+
+/// What has the checkpoint from before a signal kept on disk.
+fn record_of(term: &Term, signal: UserSignal) -> Option<Record> {
+    term.warden.folder.as_ref().map(|_| Record::Signalled(signal.number))
+}
+
+/// Fails if the last checkpoint would overtake a signal. No job that resumes would know of that.
+pub fn check_passed_on(term: &Term) -> Result<(), Failure> {
+    let is_on_its_way = |it: &Kept| {
+        it.follows.is_none() && !it.signal.asks_for_end() && since_boot() < it.came + signals::PATIENCE
+    };
+    if term.with(|state| state.logic.run.is_adjourning())? && kept().iter().any(is_on_its_way) {
+        return Err(Failure::Obstacle("a signal is on its way to the program".into()));
+    }
+    Ok(())
 }
 
 /// Passes signals on until the incarnation is over.
@@ -199,6 +213,7 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
             let behind = term.with(|state| state.run.workers.boards.clone())?.behind();
             let recorder = term.with(|state| state.run.workers.recorder.clone())?;
             let recorder = recorder.lock().expect("a panic aborts");
+            let mut records = Vec::new();
             term.with(|state| {
                 // A checkpoint that is being taken might have the signal or not. The last must have no answer to a request for an end.
                 let may_pass = |it: &&mut Kept| {
@@ -207,9 +222,11 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
                 for it in kept().iter_mut().filter(|it| it.came <= due).filter(may_pass) {
                     let is_early = is_first && it.came < begun && !it.signal.asks_for_end();
                     let mark = if is_early { Mark::Early } else { Mark::Forwarded };
-                    it.deliver(term, &state.run.workers, &behind, mark, recorder.interval);
+                    let has_come = it.deliver(term, &state.run.workers, &behind, mark, recorder.interval);
+                    records.extend(record_of(term, it.signal).filter(|_| has_come));
                 }
             })?;
+            complete(term.log(recorder.interval, records))?;
         }
     }
 }
@@ -239,6 +256,7 @@ impl Kept {
             && self.came.abs_diff(other.came) <= PAIRING
     }
 
+    /// True if it has reached a worker that does not ignore it.
     fn deliver(
         &mut self,
         term: &Term,
@@ -246,7 +264,8 @@ impl Kept {
         behind: &BTreeSet<(WorkerId, i32)>,
         mark: Mark,
         interval: CheckpointId,
-    ) {
+    ) -> bool {
+        let mut has_come = false;
         self.follows.get_or_insert(interval);
         for (&id, worker) in workers.all.iter().filter(|&(&id, _)| is_receiver(term, id)) {
             // A program that has never begun may be waiting for a free process.
@@ -264,11 +283,10 @@ impl Kept {
                 } else if self.signal.try_send(*pid as i32, mark, self.came) {
                     self.reached.insert(id);
                     self.follows = Some(interval);
-                    if !is_ignored {
-                        signals::note_delivered(self.signal.number);
-                    }
+                    has_come |= !is_ignored;
                 }
             }
         }
+        has_come
     }
 }

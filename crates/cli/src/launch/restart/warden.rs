@@ -24,7 +24,7 @@ use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
-use lockclock_protocol::restart::{Beat, Driver, Entry, Note, Peer, Termination, beat_gap};
+use lockclock_protocol::restart::{Agreement, Beat, Driver, Entry, Note, Peer, Termination, beat_gap};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
@@ -217,6 +217,8 @@ fn adjourn(warden: &Arc<Warden>) {
     static IS_ASKING: AtomicBool = AtomicBool::new(false);
     if IS_ASKING.swap(true, Relaxed) {
         return;
+    } else if warden.streams == Streams::Own {
+        crate::launch::signals::note_adjourning();
     }
     let warden = warden.clone();
     threads::spawn(move || {
@@ -338,6 +340,16 @@ fn wait_while_disk_hangs(warden: &Warden) {
     }
 }
 
+/// Whether the members that can write and are heard are fewer than half.
+fn is_indispensable(agreement: &Agreement, unwritable: &BTreeSet<Peer>, now: Duration) -> bool {
+    let missing = agreement.missing(now);
+    agreement.current().is_some_and(|current| {
+        let sound =
+            current.members.iter().filter(|it| !unwritable.contains(it) && !missing.contains(&it.machine));
+        2 * sound.count() < current.members.len()
+    })
+}
+
 /// Beats for ever, and gives up when too few machines answer.
 fn beat(warden: &Warden) {
     let (network, timeout) = (&warden.network, warden.network.timeout);
@@ -363,6 +375,14 @@ fn beat(warden: &Warden) {
             links.iter().filter(|_| !is_silent).for_each(|(machine, link)| {
                 link.send(Message::Beat(Box::new(agreement.beat_for(*machine, now))))
             });
+            // The others would take its silence for an outage.
+            if let Some(why) = state
+                .disk_error
+                .as_ref()
+                .filter(|_| is_silent && is_indispensable(agreement, &state.logic.run.unwritable, now))
+            {
+                agreement.give_up(Ending::failed(format!("{why}, and too few other machines answer")));
+            }
             let missing = || names(agreement.missing(now));
             let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));
             if !awaited.is_empty() && std::mem::replace(&mut told, number) != number {

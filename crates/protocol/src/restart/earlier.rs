@@ -1,0 +1,170 @@
+//! With `--data`, the checkpoint from before a user's signal stays on disk beside the later ones.
+//!
+//! Those may have a program that is tidying up in answer, and that would only end again if it were resumed. Nothing tells that from
+//! one which goes on, until it ends. If it then fails, the job is resumed from the earlier checkpoint.
+//!
+//! Why it is safe. Its undo log is the one that it would have if all later checkpoints had been put off, less what has been undone.
+//! A warden offers it only if it has its shares, and the later one is chosen if any warden offers that. Neither is removed until
+//! the job's files have been verified against the other.
+
+use super::{CheckpointId, Heritage, Manifest, Record, ShareId, UndoLog};
+use crate::job::Ending;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+const SIGINT: i32 = 2;
+/// It is given up when its log has so many times the bytes of the largest that any one checkpoint has had, and so many more.
+const MOST_LOGS: u64 = 4;
+const SLACK_BYTES: u64 = 16 << 20;
+const RECORD_BYTES: u64 = 256;
+/// More work than this is done again only if the program has failed in the same way when it was resumed.
+const LITTLE_WORK: Duration = Duration::from_secs(3600);
+
+/// Such a checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Earlier {
+    manifest: Manifest,
+    /// Up to the last checkpoint, without the records that outlast that.
+    pub(super) undo: UndoLog,
+    signal: i32,
+    /// The first checkpoint to follow that, and when it was taken.
+    successor: (CheckpointId, Option<SystemTime>),
+    /// The bytes of its log, and of the largest part.
+    bytes: [u64; 2],
+    /// The program's status at its last two failures.
+    failures: [i32; 2],
+}
+
+impl std::fmt::Debug for Earlier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.manifest.id.fmt(formatter)
+    }
+}
+
+impl Earlier {
+    /// Adds a part to its log. Nothing if the job could not go back over that, or only at too great a cost.
+    fn extended<'a>(mut self, part: impl Iterator<Item = &'a (CheckpointId, Record)>) -> Option<Self> {
+        let mut bytes = 0;
+        for entry in part.filter(|it| !it.1.lasts()) {
+            bytes += match entry.1.unwrapped() {
+                Record::Irreversible(_) | Record::TooManyReadings(_) => return None,
+                Record::Bytes(_, _, old, _) => RECORD_BYTES + old.length(),
+                _ => RECORD_BYTES,
+            };
+            self.undo.0.push(entry.clone());
+        }
+        let [all, largest] = [self.bytes[0] + bytes, self.bytes[1].max(bytes)];
+        (all <= MOST_LOGS * largest + SLACK_BYTES).then_some(Self { bytes: [all, largest], ..self })
+    }
+
+    /// The same for what stands of the changes since the `last` checkpoint, up to the `next`.
+    fn continued(self, last: &Heritage, next: Option<CheckpointId>) -> Option<Self> {
+        let is_within =
+            |it: &&(CheckpointId, Record)| it.0 >= last.manifest.id && next.is_none_or(|next| it.0 < next);
+        // Going back has left those otherwise than this log knows them.
+        let is_remade = last
+            .undo
+            .0
+            .iter()
+            .filter(is_within)
+            .any(|it| matches!(it.1, Record::Copied(..) | Record::Spared(_)));
+        self.extended(last.undo.outstanding_entries().iter().filter(is_within)).filter(|_| !is_remade)
+    }
+}
+
+impl Heritage {
+    fn earlier(&self) -> Option<&Earlier> {
+        self.undo
+            .records()
+            .find_map(|it| if let Record::Earlier(earlier) = it { Some(&**earlier) } else { None })
+    }
+
+    /// The checkpoint whose shares are to stay on disk besides.
+    pub fn earlier_id(&self) -> Option<CheckpointId> {
+        self.earlier().map(|it| it.manifest.id)
+    }
+
+    /// A signal that makes the last checkpoint the one to keep, if one has come before the `next`. None does after a Ctrl-C for the
+    /// same command, whose user may only be growing impatient.
+    fn new_signal(&self, next: Option<CheckpointId>) -> Option<i32> {
+        let interrupted = self.earlier().filter(|it| it.signal == SIGINT).map(|it| it.successor.0.founder);
+        let signals = self.undo.outstanding_entries().iter().filter_map(|it| match *it {
+            (interval, Record::Signalled(signal))
+                if next.is_none_or(|it| interval < it) && interrupted != Some(interval.founder) =>
+            {
+                Some(signal)
+            }
+            _ => None,
+        });
+        signals.max_by_key(|&it| it == SIGINT)
+    }
+
+    /// Makes this the last checkpoint.
+    pub(super) fn advance(&mut self, next: Manifest) {
+        let earlier = match (&next.ending, self.new_signal(Some(next.id))) {
+            (Some(ending), _) => {
+                let earlier = self.earlier().filter(|_| next.fallback.is_some());
+                earlier.map(|it| Earlier { failures: [ending.status, it.failures[0]], ..it.clone() })
+            }
+            (None, None) => self.earlier().and_then(|it| it.clone().continued(self, Some(next.id))),
+            (None, Some(signal)) => {
+                let (output, rewrites, undo, bytes, failures) = Default::default();
+                let manifest = Manifest { output, rewrites, ..self.manifest.clone() };
+                let new =
+                    Earlier { manifest, undo, signal, successor: (next.id, next.taken), bytes, failures };
+                new.extended(self.undo.0.iter().filter(|it| it.0 < next.id))
+            }
+        };
+        self.undo.0.retain(|it| !matches!(it.1, Record::Earlier(_)));
+        self.undo.forget_before(next.resumes_from());
+        self.undo.0.splice(..0, earlier.map(|it| (it.manifest.id, Record::Earlier(Box::new(it)))));
+        self.manifest = next;
+    }
+
+    /// Whether this end may be the program's answer to a signal that has come before the last checkpoint.
+    pub(super) fn is_answer(&self, ending: &Ending) -> bool {
+        let is_own = !(129..=192).contains(&ending.status)
+            && (ending.status != Ending::FAILED || ending.reason.is_none());
+        self.earlier().is_some_and(|it| is_own || ending.status == 128 + it.signal)
+            && self.new_signal(None).is_none()
+    }
+
+    /// Whether a job that resumes is to begin from the earlier checkpoint, if it can.
+    pub fn prefers_earlier(&self) -> bool {
+        let (Some(ending), Some(last), Some(earlier)) =
+            (&self.manifest.ending, &self.manifest.fallback, self.earlier())
+        else {
+            return false;
+        };
+        let work =
+            last.cost.taken.zip(earlier.successor.1).and_then(|(end, start)| end.duration_since(start).ok());
+        self.is_answer(ending)
+            && (work < Some(LITTLE_WORK) || earlier.failures[0] == earlier.failures[1])
+            && !self.undo.outstanding().any(|it| matches!(it, Record::EarlierRefused))
+    }
+
+    /// What a job that resumes begins from, given the shares on this disk, and whether that is the earlier checkpoint.
+    pub(super) fn reopened(self, shares: &BTreeSet<ShareId>) -> (Self, bool) {
+        let prefers_earlier = self.prefers_earlier();
+        let mut last = Self { manifest: self.manifest.reopened(), ..self };
+        let has_shares = |it: &&Earlier| {
+            let mut held = shares.iter().filter(|id| id.0 == last.manifest.id);
+            it.manifest.savers.is_empty()
+                || it.manifest.savers.len() == last.manifest.savers.len()
+                    && held.all(|id| shares.contains(&(it.manifest.id, id.1)))
+        };
+        let earlier = last.earlier().filter(|_| prefers_earlier).filter(has_shares);
+        let Some(Earlier { manifest, undo, .. }) = earlier.and_then(|it| it.clone().continued(&last, None))
+        else {
+            return (last, false);
+        };
+        last.undo.0.retain(|it| it.1.lasts() && !matches!(it.1, Record::Earlier(_)));
+        last.undo.0.extend(undo.0);
+        let Manifest { output, output_offset, unfinished, rewrites, filtered_at, output_file, .. } =
+            last.manifest;
+        let manifest =
+            Manifest { output, output_offset, unfinished, rewrites, filtered_at, output_file, ..manifest };
+        (Self { manifest, undo: last.undo }, true)
+    }
+}

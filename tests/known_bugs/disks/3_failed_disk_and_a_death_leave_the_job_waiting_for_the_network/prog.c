@@ -1,3 +1,0 @@
-#include "gate.h"
-
-int main(void) { gate("one"); }
