@@ -14,3 +14,11 @@ A signal may come at any time, so it is always right to let one come later. The 
 The danger is a count that the program never reaches again. So steps within handlers do not count, nor those after a signal that they may answer, nor any beyond the eighth.
 
 **A wrong first guess** was that the worker could always keep the signal. One that the program ignores at first, as under `nohup`, never reaches it. The warden keeps that one.
+
+**Counting alone was a second wrong guess.** A test of it broke it in three ways, and the rule is narrower now:
+
+| What went wrong | Now |
+|---|---|
+| A block that depended on the time never came again, and SIGTERM waited for ever | Only a block that still stood counts. A new signal waits only while it would be fatal, and for at most 10 s more than twice the lost time |
+| A signal that had been ignored waited for the step that made it fatal | The log says which signals a worker has outlived. One that it had ignored is dropped |
+| A step that was not counted left a handled signal fatal | One that has been outlived never kills: it waits for a handler |

@@ -6,33 +6,30 @@ use crate::user_signal::PASSED;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
+use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32};
 
 /// Something that a program does to get ready for a signal.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Step {
     /// It sets the signal's action.
     Action,
     /// It blocks the signal.
     Block,
+    /// It takes that back.
+    Unblock,
 }
 
-/// How many of each kind it has taken for one signal.
+/// How often it has set one signal's action, and 1 if it has that blocked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Steps(pub [u8; 2]);
 
 impl Steps {
     /// Whether there are fewer of some kind than are `expected`.
     pub fn lack(self, expected: Self) -> bool {
-        self.join(expected) != self
-    }
-
-    /// The greater number of each kind.
-    #[must_use]
-    pub fn join(self, other: Self) -> Self {
-        Self([0, 1].map(|kind| self.0[kind].max(other.0[kind])))
+        self.0.iter().zip(expected.0).any(|(&own, its)| own < its)
     }
 }
 
@@ -42,6 +39,10 @@ pub struct Entry {
     steps: [AtomicU8; 2],
     direct: AtomicU16,
     sender: AtomicU32,
+    /// Whether the program has one for it.
+    pub has_handler: AtomicBool,
+    /// Whether one waits that the warden is to send again if the program has not caught up in time.
+    pub is_owed: AtomicBool,
 }
 
 impl Entry {
@@ -51,7 +52,15 @@ impl Entry {
     /// Counts a step.
     pub fn add_step(&self, step: Step) {
         let next = |count| (count < Self::MOST_STEPS).then_some(count + 1);
-        let _ = self.steps[step as usize].fetch_update(SeqCst, SeqCst, next);
+        match step {
+            Step::Action => _ = self.steps[0].fetch_update(SeqCst, SeqCst, next),
+            _ => self.steps[1].store((step == Step::Block).into(), SeqCst),
+        }
+    }
+
+    /// Whether the signal would not kill the program now.
+    pub fn is_ready(&self) -> bool {
+        self.has_handler.load(SeqCst) || self.steps[1].load(SeqCst) > 0
     }
 
     /// Those that have been counted.
@@ -83,6 +92,8 @@ impl Board {
                 steps: [const { AtomicU8::new(0) }; _],
                 direct: AtomicU16::new(0),
                 sender: AtomicU32::new(0),
+                has_handler: AtomicBool::new(false),
+                is_owed: AtomicBool::new(false),
             }
         }
         Self([const { entry() }; _])
@@ -92,7 +103,9 @@ impl Board {
     pub fn read(pid: u32, address: u64) -> io::Result<Self> {
         let mut bytes = [0_u8; size_of::<Self>()];
         File::open(format!("/proc/{pid}/mem"))?.read_exact_at(&mut bytes, address)?;
-        // SAFETY: it is all integers.
+        let flags = [offset_of!(Entry, has_handler), offset_of!(Entry, is_owed)];
+        bytes.chunks_mut(size_of::<Entry>()).for_each(|entry| flags.iter().for_each(|&at| entry[at] &= 1));
+        // SAFETY: it is all integers, but for those.
         Ok(unsafe { bytes.as_ptr().cast::<Self>().read_unaligned() })
     }
 }

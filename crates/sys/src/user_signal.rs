@@ -36,8 +36,8 @@ pub struct UserSignal {
 pub enum Mark {
     /// The command has passed it on.
     Forwarded = i32::from_le_bytes(*b"lc:f"),
-    /// The same, but it came before the program began, and is not to kill that.
-    Early = i32::from_le_bytes(*b"lc:e"),
+    /// The same, but it is not to kill the program, which has outlived it before going back, or had not begun.
+    Harmless = i32::from_le_bytes(*b"lc:h"),
     /// A worker has found that it is no duplicate.
     Admitted = i32::from_le_bytes(*b"lc:a"),
 }

@@ -210,8 +210,8 @@ pub enum ToWorker {
     Inodes(BTreeMap<(u64, u64), u64>),
     /// If any worker has read that descriptor of an earlier command, whether that came to its end.
     DrawnBefore(Option<bool>),
-    /// How far it had got ready for each of the users' signals, before the job went back.
-    Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()]),
+    /// How far it had got ready for each of the users' signals, before the job went back, and until when [`since_boot`] they wait for that.
+    Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()], Duration),
     /// Whether it has descended from the program, if that is known.
     Descends(Option<bool>),
     /// Take whatever answer has come for your call, and say again where you stand. To a rank that has prepared: all

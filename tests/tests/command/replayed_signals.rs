@@ -125,3 +125,42 @@ fn a_hangup_that_follows_sigterm_does_not_cost_the_last_checkpoint() {
         assert_eq!(Job::start(sandbox, &format!("{options} --resume -- ./readied")).finish(), "0\n");
     }
 }
+
+fn wavering(way: &str) -> Job {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/wavering.c", &[]);
+    Job::start(sandbox, &format!("--failure-timeout 60s -- ./wavering {way}"))
+}
+
+#[test]
+fn one_that_the_program_has_outlived_never_kills_it() {
+    for (way, first, second) in [("ignores", &["HUP", "USR2"][..], "USR2"), ("late", &["HUP"], "USR1")] {
+        let job = wavering(way);
+        job.says("before middle\n", 1);
+        first.iter().for_each(|name| job.send(name));
+        job.says("asked\n", 1);
+        fs::write(job.sandbox.path("middle"), "").unwrap();
+        job.says("before stop\n", 1);
+        job.send(second);
+        job.says("asked\n", 2);
+        job.go_back(1);
+        job.says("before stop\n", 2);
+        // Two of one kind may be merged.
+        job.says("asked\n", if way == "late" { 4 } else { 3 });
+        job.finish();
+    }
+}
+
+#[test]
+fn sigterm_does_not_wait_for_ever_for_a_handler_that_never_comes_again() {
+    let job = wavering("once");
+    job.says("waiting\n", 1);
+    kill(&job.sandbox, "WINCH", &job.first_machine()[2]);
+    job.says("before stop\n", 1);
+    job.send("USR2");
+    job.says("asked\n", 1);
+    job.go_back(1);
+    job.says("waiting\n", 2);
+    job.send("TERM");
+    assert_eq!(job.running.map(|it| it.finish().status.code()), [Some(143)]);
+}

@@ -80,10 +80,11 @@ unsafe extern "C" fn siginterrupt(signal: c_int, interrupts: c_int) -> c_int {
     }
 }
 
+const SIG_HOLD: sighandler_t = 2;
+
 /// libc's own would install the handler without [`sigaction`], and it would then run inside the runtime.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigset(signal: c_int, handler: sighandler_t) -> sighandler_t {
-    const SIG_HOLD: sighandler_t = 2;
     // SAFETY: the caller answers for the handler, and all zeroes is a valid action and an empty set.
     unsafe {
         let (mut set, mut blocked, mut old): (_, _, libc::sigaction) = std::mem::zeroed();
@@ -99,6 +100,13 @@ unsafe extern "C" fn sigset(signal: c_int, handler: sighandler_t) -> sighandler_
         sigprocmask(how, &set, &mut blocked);
         if libc::sigismember(&blocked, signal) == 1 { SIG_HOLD } else { old.sa_sigaction }
     }
+}
+
+/// libc's own would block the signal without [`pthread_sigmask`], which counts that.
+#[unsafe(no_mangle)]
+extern "C" fn sighold(signal: c_int) -> c_int {
+    // SAFETY: it installs no handler.
+    -c_int::from(unsafe { sigset(signal, SIG_HOLD) } == libc::SIG_ERR)
 }
 
 #[unsafe(no_mangle)]
@@ -117,8 +125,11 @@ unsafe extern "C" fn pthread_sigmask(how: c_int, new: *const sigset_t, old: *mut
         let old = stage.lend(old.cast(), Use::Updates(size_of::<sigset_t>()));
         let error = real_sigmask()(how, new.cast(), old.cast());
         stage.finish(0);
-        if let Some(set) = allowed.filter(|_| error == 0 && how != libc::SIG_UNBLOCK && !inside()) {
-            note_step(Step::Block, |signal| libc::sigismember(&set, signal) == 1);
+        if let Some(set) = allowed.filter(|_| error == 0 && !inside()) {
+            note_step(|signal| match (libc::sigismember(&set, signal) == 1, how) {
+                (true, libc::SIG_UNBLOCK) | (false, libc::SIG_SETMASK) => Some(Step::Unblock),
+                (is_named, _) => is_named.then_some(Step::Block),
+            });
         }
         error
     }

@@ -14,7 +14,7 @@ use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::signal_board::Step;
 use lockclock_sys::stack::{self, Stack};
-use lockclock_sys::user_signal::{self, Header, Mark};
+use lockclock_sys::user_signal;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use std::cell::Cell;
 use std::io;
@@ -223,6 +223,7 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
                 DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
             }
+            new.inspect(|new| readiness::note_handler(signal, has_handler(new)));
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
     })
@@ -454,7 +455,7 @@ pub fn around_actions(ask: fn(c_int), tell: fn(c_int)) {
 pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     AROUND_ACTIONS.get().inspect(|[ask, _]| ask(signal));
     let old = replace_action(signal, new)?;
-    note_step(Step::Action, |it| it == signal && new.is_some());
+    note_step(|it| new.filter(|_| it == signal).map(|_| Step::Action));
     if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
         AROUND_ACTIONS.get().inspect(|[_, tell]| tell(signal));
     }
@@ -462,17 +463,16 @@ pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sig
 }
 
 /// Counts a step towards [`readiness`]. How many a handler takes depends on when its signals come.
-pub(crate) fn note_step(step: Step, is_for: impl Fn(c_int) -> bool) {
+pub(crate) fn note_step(step_for: impl Fn(c_int) -> Option<Step>) {
     if !in_handler() {
-        readiness::note_step(step, is_for);
+        readiness::note_step(step_for);
     }
 }
 
-/// Whether a signal is a duplicate, is ignored or withheld for now, or has come before the program and finds no handler.
+/// Whether a signal is a duplicate, is ignored or withheld for now, or is an echo and finds no handler.
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
-    (is_echo(info) || Header::of(info).is(Mark::Early))
-        && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
+    is_echo(info) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
         || !user_signals::admit(info) | user_signals::ignore(info.si_signo)
         || user_signals::withhold(info)
 }

@@ -142,7 +142,8 @@ pub fn drop_duplicate(signal: c_int) -> bool {
 }
 
 fn is_new(header: &mut Header, index: usize) -> bool {
-    let is_forwarded = header.is(Mark::Forwarded) || header.is(Mark::Early);
+    let is_harmless = header.is(Mark::Harmless);
+    let is_forwarded = header.is(Mark::Forwarded) || is_harmless;
     let is_direct = [libc::SI_USER, libc::SI_KERNEL].contains(&header.code) && !header.is(Mark::Admitted);
     if !(is_forwarded || is_direct) || !joined() || is_child_of_vfork() {
         return true;
@@ -164,7 +165,7 @@ fn is_new(header: &mut Header, index: usize) -> bool {
     let is_new = add(before.expect("it always changes")).1;
     // What the program or its child has sent would be sent again.
     if is_new && (is_forwarded || !may_descend(sender, own)) {
-        readiness::note_admitted(index);
+        readiness::note_admitted(index, is_harmless);
         if is_direct {
             BOARD.0[index].add_direct(sender as u32);
         }

@@ -111,8 +111,14 @@ impl Heritage {
             (None, Some(signal)) => {
                 let (output, rewrites, undo, bytes, failures) = Default::default();
                 let manifest = Manifest { output, rewrites, ..self.manifest.clone() };
-                let new =
-                    Earlier { manifest, undo, signal, successor: (next.id, next.taken), bytes, failures };
+                let new = Earlier {
+                    manifest,
+                    undo,
+                    signal,
+                    successor: (next.id, next.cost.taken),
+                    bytes,
+                    failures,
+                };
                 new.extended(self.undo.0.iter().filter(|it| it.0 < next.id))
             }
         };

@@ -346,7 +346,7 @@ pub enum Record {
     Surroundings(u64, Arc<ByteBuf>),
     /// This rank, or `main`, has first been started by that command. So does this.
     Began(WorkerId, u64),
-    /// This rank, or `main`, has set this signal's action so many times, and has blocked it so many times.
+    /// This rank, or `main`, has set this signal's action so many times, and has it blocked or not.
     Readied(WorkerId, i32, [u8; 2]),
     /// With `--data`: the program has had this signal from outside.
     Signalled(i32),
@@ -354,6 +354,8 @@ pub enum Record {
     Earlier(Box<super::earlier::Earlier>),
     /// The job's files could not be put back to that.
     EarlierRefused,
+    /// This rank, or `main`, has had this signal and has not died of it. It says whether that was ignored.
+    Outlived(WorkerId, i32, bool),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -397,7 +399,7 @@ impl Record {
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
-            Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused => None,
+            Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,

@@ -3,28 +3,38 @@
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::Record;
 use lockclock_sys::signal_board::{Board, Steps};
-use lockclock_sys::user_signal::{PASSED, UserSignal};
+use lockclock_sys::user_signal::{Mark, PASSED, UserSignal};
+use lockclock_sys::warden::since_boot;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 /// One process's board.
 pub struct Watched {
     pid: u32,
     address: u64,
     last: Board,
-    /// The steps that its worker had taken before the job went back.
-    expected: [Steps; PASSED.len()],
+    past: Past,
+    /// How many records it has given.
+    records: usize,
+    /// Whether it has been sent what it was owed at the deadline.
+    is_settled: bool,
 }
 
 impl Watched {
+    /// Beyond so many, a program that keeps blocking signals for a moment is logged as not having them blocked.
+    const MANY_RECORDS: usize = 200;
+
     /// What it shows already is a checkpoint's.
-    pub fn begin(pid: u32, address: u64, expected: [Steps; PASSED.len()]) -> Self {
-        Self { pid, address, expected, last: Board::read(pid, address).unwrap_or(Board::blank()) }
+    pub fn begin(pid: u32, address: u64, past: Past) -> Self {
+        let last = Board::read(pid, address).unwrap_or(Board::blank());
+        Self { pid, address, last, past, records: 0, is_settled: false }
     }
 
     fn changed(&self) -> io::Result<Option<Board>> {
-        let shown = |board: &Board| board.0.each_ref().map(|it| (it.steps(), it.direct()));
+        let shown = |board: &Board| board.0.each_ref().map(|it| (it.steps(), it.direct(), it.is_ready()));
         Ok(Some(Board::read(self.pid, self.address)?).filter(|now| shown(now) != shown(&self.last)))
     }
 }
@@ -60,14 +70,32 @@ impl Boards {
         have_news
     }
 
-    /// The workers that were not yet ready again at the last look, each with the signal.
-    pub fn behind(&self) -> BTreeSet<(WorkerId, i32)> {
-        let mut behind = BTreeSet::new();
-        for (&worker, it) in self.lock().iter() {
-            let lacks = |&index: &usize| it.last.0[index].steps().lack(it.expected[index]);
-            behind.extend((0..PASSED.len()).filter(lacks).map(|index| (worker, PASSED[index])));
+    /// As of the last look.
+    pub fn stances(&self) -> Stances {
+        let mut all = Stances::new();
+        for (&worker, Watched { last, past, .. }) in self.lock().iter() {
+            for ((number, entry), expected) in PASSED.into_iter().zip(&last.0).zip(past.steps) {
+                let is_behind = entry.steps().lack(expected) && since_boot() < past.deadline;
+                let outlived = past.outlived.get(&number).copied();
+                all.insert((worker, number), Stance { is_behind, is_ready: entry.is_ready(), outlived });
+            }
         }
-        behind
+        all
+    }
+
+    /// Sends the signals again that still wait for a program which has had the time to catch up.
+    pub fn settle(&self) {
+        for it in self.lock().values_mut().filter(|it| !it.is_settled && since_boot() > it.past.deadline) {
+            let Ok(board) = Board::read(it.pid, it.address) else { continue };
+            let mut owed = PASSED.into_iter().zip(&board.0).filter(|(_, entry)| entry.is_owed.load(Relaxed));
+            it.is_settled = owed.all(|(number, _)| {
+                UserSignal::sent_by(number, std::process::id()).try_send(
+                    it.pid as i32,
+                    Mark::Admitted,
+                    Duration::ZERO,
+                )
+            });
+        }
     }
 
     /// A signal is left out if its sender `is_the_jobs`, and so would send it again.
@@ -76,8 +104,19 @@ impl Boards {
         for (&worker, watched) in self.lock().iter_mut() {
             let Ok(Some(board)) = watched.changed() else { continue };
             for ((number, now), last) in PASSED.into_iter().zip(&board.0).zip(&watched.last.0) {
-                if now.steps() != last.steps() {
-                    news.records.push(Record::Readied(worker, number, now.steps().0));
+                let Steps([actions, is_blocked]) = now.steps();
+                let tells_blocks = watched.records < Watched::MANY_RECORDS;
+                let may_tell = watched.records < 2 * Watched::MANY_RECORDS || actions != last.steps().0[0];
+                if now.steps() != last.steps() && may_tell {
+                    watched.records += 1;
+                    news.records.push(Record::Readied(
+                        worker,
+                        number,
+                        [actions, is_blocked & u8::from(tells_blocks)],
+                    ));
+                }
+                if now.direct() != last.direct() && now.is_ready() {
+                    news.records.push(Record::Outlived(worker, number, false));
                 }
                 let (count, sender) = now.direct();
                 for _ in (0..count.wrapping_sub(last.direct().0)).take_while(|_| !is_the_jobs(sender)) {
@@ -102,19 +141,42 @@ impl News {
     }
 }
 
-/// The most steps that these records have of a worker, for each signal.
-pub fn logged_steps<'a>(
-    records: impl Iterator<Item = &'a Record>,
-    worker: WorkerId,
-) -> [Steps; PASSED.len()] {
-    let mut all = BTreeMap::<_, Steps>::new();
-    for record in records {
-        if let Record::Readied(its, number, steps) = *record
-            && its == worker
-        {
-            let most = all.entry(number).or_default();
-            *most = most.join(Steps(steps));
-        }
-    }
-    PASSED.map(|number| all.remove(&number).unwrap_or_default())
+/// What the log has of a worker, from before the job went back.
+#[derive(Default)]
+pub struct Past {
+    pub steps: [Steps; PASSED.len()],
+    /// Until when it may take those again, since boot.
+    pub deadline: Duration,
+    /// For each signal that it has outlived, whether it has always ignored that.
+    outlived: BTreeMap<i32, bool>,
 }
+
+impl Past {
+    pub fn new<'a>(records: impl Iterator<Item = &'a Record>, worker: WorkerId, deadline: Duration) -> Self {
+        let mut past = Self { deadline, ..Self::default() };
+        for record in records {
+            match *record {
+                Record::Readied(its, number, [actions, is_blocked]) if its == worker => {
+                    let steps = past.steps.iter_mut().zip(PASSED).filter(|it| it.1 == number);
+                    steps.for_each(|(it, _)| it.0 = [it.0[0].max(actions), is_blocked]);
+                }
+                Record::Outlived(its, number, is_ignored) if its == worker => {
+                    *past.outlived.entry(number).or_insert(true) &= is_ignored
+                }
+                _ => {}
+            }
+        }
+        past
+    }
+}
+
+/// How one worker stands towards one signal.
+#[derive(Clone, Copy, Default)]
+pub struct Stance {
+    pub is_behind: bool,
+    pub is_ready: bool,
+    /// As in [`Past`].
+    pub outlived: Option<bool>,
+}
+
+pub type Stances = BTreeMap<(WorkerId, i32), Stance>;

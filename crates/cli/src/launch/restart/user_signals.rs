@@ -2,9 +2,9 @@
 //!
 //! Going back undoes what the program has made of a signal, and nobody sends it again. So every warden keeps each one until a
 //! later checkpoint is whole, and replays it in any incarnation that begins from an earlier one. There it waits until the program is
-//! as ready for it as it had been, which the wardens know from the workers' [`boards`].
+//! as ready for it as it had been, which the wardens know from the workers' [boards](super::boards).
 
-use super::boards::{self, News, Watched};
+use super::boards::{News, Past, Stances, Watched};
 use super::lineage::bears_mark;
 use super::network::{Message, Taken};
 use super::run::{Phase, WorkerState};
@@ -47,6 +47,8 @@ struct Kept {
     /// The last checkpoint to have been attempted when it was last passed on.
     follows: Option<CheckpointId>,
     reached: BTreeSet<WorkerId>,
+    /// Whether it was due in an earlier incarnation.
+    is_replayed: bool,
 }
 
 fn kept() -> MutexGuard<'static, VecDeque<Kept>> {
@@ -114,7 +116,14 @@ pub fn forget_oldest(number: i32) {
 /// Takes a signal that is the program's.
 pub fn add(signal: UserSignal) {
     signals::note_for_job(signal.number);
-    keep(Kept { signal, came: since_boot(), only: None, follows: None, reached: BTreeSet::new() });
+    keep(Kept {
+        signal,
+        came: since_boot(),
+        is_replayed: false,
+        only: None,
+        follows: None,
+        reached: BTreeSet::new(),
+    });
 }
 
 /// Takes one that some workers have had without the command.
@@ -122,6 +131,7 @@ pub fn add_taken(Taken { signal, workers, follows }: Taken) {
     keep(Kept {
         signal,
         came: since_boot(),
+        is_replayed: false,
         only: Some(workers.clone()),
         follows: Some(follows),
         reached: workers,
@@ -144,17 +154,29 @@ fn is_receiver(term: &Term, worker: WorkerId) -> bool {
     term.warden.setting.job.mode != Mode::Threads || worker == WorkerId(0)
 }
 
-/// Watches a new process's board, and gives the steps that its worker had taken before the job went back.
-pub fn greet(term: &Term, worker: WorkerId, pid: u32, address: u64) -> Result<[Steps; PASSED.len()], Over> {
+/// Watches a new process's board. Gives the steps that its worker had taken before the job went back, and until when it may take them again.
+pub fn greet(
+    term: &Term,
+    worker: WorkerId,
+    pid: u32,
+    address: u64,
+) -> Result<([Steps; PASSED.len()], Duration), Over> {
+    /// It may have only half of its machines left.
+    const SLOWDOWN: u32 = 2;
+    const SLACK: Duration = Duration::from_secs(10);
     if !is_receiver(term, worker) {
         return Ok(Default::default());
     }
-    let steps = term.with(|state| {
-        let logs = state.logic.heritage.iter().map(|it| &it.undo);
-        boards::logged_steps(logs.flat_map(|it| it.records_under(term.incarnation.founder.boot)), worker)
+    let (boards, past) = term.with(|state| {
+        let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
+        let age = heritage.manifest.cost.taken.and_then(|it| it.elapsed().ok());
+        let lost = age.unwrap_or(Duration::MAX).min(term.now());
+        let records = heritage.undo.records_under(term.incarnation.founder.boot);
+        (state.run.workers.boards.clone(), Past::new(records, worker, since_boot() + lost * SLOWDOWN + SLACK))
     })?;
-    term.with(|state| state.run.workers.boards.clone())?.add(worker, Watched::begin(pid, address, steps));
-    Ok(steps)
+    let answer = (past.steps, past.deadline);
+    boards.add(worker, Watched::begin(pid, address, past));
+    Ok(answer)
 }
 
 /// Has the other wardens hear of what is new on this machine's boards. That must be done before each checkpoint too, so that it is
@@ -209,8 +231,10 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
         // Whatever the program had done when a signal came is logged before it gets that.
         let due = since_boot().saturating_sub(DELAY);
         read_boards(term)?;
+        let boards = term.wait(|state| Some(state.run.workers.boards.clone()))?;
+        boards.settle();
         if forget_saved(term)? > 0 {
-            let behind = term.with(|state| state.run.workers.boards.clone())?.behind();
+            let stances = boards.stances();
             let recorder = term.with(|state| state.run.workers.recorder.clone())?;
             let recorder = recorder.lock().expect("a panic aborts");
             let mut records = Vec::new();
@@ -221,9 +245,13 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
                 };
                 for it in kept().iter_mut().filter(|it| it.came <= due).filter(may_pass) {
                     let is_early = is_first && it.came < begun && !it.signal.asks_for_end();
-                    let mark = if is_early { Mark::Early } else { Mark::Forwarded };
-                    let has_come = it.deliver(term, &state.run.workers, &behind, mark, recorder.interval);
-                    records.extend(record_of(term, it.signal).filter(|_| has_come));
+                    records.extend(it.deliver(
+                        term,
+                        &state.run.workers,
+                        &stances,
+                        is_early,
+                        recorder.interval,
+                    ));
                 }
             })?;
             complete(term.log(recorder.interval, records))?;
@@ -245,7 +273,9 @@ fn forget_saved(term: &Term) -> Result<usize, Over> {
     }
     kept.retain(|it| !is_saved(it));
     let is_undone = |it: &&mut Kept| it.follows.is_some_and(|it| it.incarnation < term.incarnation.number);
-    kept.iter_mut().filter(is_undone).for_each(|it| (it.follows, it.reached) = (None, BTreeSet::new()));
+    kept.iter_mut()
+        .filter(is_undone)
+        .for_each(|it| (it.follows, it.reached, it.is_replayed) = (None, BTreeSet::new(), true));
     Ok(kept.len())
 }
 
@@ -256,37 +286,45 @@ impl Kept {
             && self.came.abs_diff(other.came) <= PAIRING
     }
 
-    /// True if it has reached a worker that does not ignore it.
+    /// Gives what the log is to have of that.
     fn deliver(
         &mut self,
         term: &Term,
         workers: &WorkerState,
-        behind: &BTreeSet<(WorkerId, i32)>,
-        mark: Mark,
+        stances: &Stances,
+        is_early: bool,
         interval: CheckpointId,
-    ) -> bool {
-        let mut has_come = false;
+    ) -> Vec<Record> {
+        let (number, mut records) = (self.signal.number, Vec::new());
         self.follows.get_or_insert(interval);
         for (&id, worker) in workers.all.iter().filter(|&(&id, _)| is_receiver(term, id)) {
             // A program that has never begun may be waiting for a free process.
             let can_take =
                 worker.thread.is_some() || term.incarnation.number == 0 && self.signal.asks_for_end();
-            if let (Phase::Running, Some((pid, _)), true) = (&worker.phase, &worker.line, can_take)
-                && self.only.iter().all(|only| only.contains(&id))
-                && !self.reached.contains(&id)
-            {
-                // Its handler may have it ignored from then on.
-                let is_ignored = self.signal.is_ignored_by(*pid as i32);
-                if is_ignored && behind.contains(&(id, self.signal.number)) {
-                    // The kernel would discard it, as under `nohup`, before the worker could keep it.
-                    self.follows = None;
-                } else if self.signal.try_send(*pid as i32, mark, self.came) {
-                    self.reached.insert(id);
-                    self.follows = Some(interval);
-                    has_come |= !is_ignored;
-                }
+            let is_due =
+                can_take && self.only.iter().all(|only| only.contains(&id)) && !self.reached.contains(&id);
+            let (Phase::Running, Some((pid, _)), true) = (&worker.phase, &worker.line, is_due) else {
+                continue;
+            };
+            let stance = stances.get(&(id, number)).copied().unwrap_or_default();
+            let outlived = stance.outlived.filter(|_| self.is_replayed);
+            let mark = if is_early || outlived.is_some() { Mark::Harmless } else { Mark::Forwarded };
+            // Its handler may have it ignored from then on.
+            let is_ignored = self.signal.is_ignored_by(*pid as i32);
+            if outlived == Some(true) {
+                self.reached.insert(id);
+            } else if is_ignored && stance.is_behind {
+                // The kernel would discard it, as under `nohup`, before the worker could keep it.
+                self.follows = None;
+            } else if self.signal.try_send(*pid as i32, mark, self.came) {
+                self.reached.insert(id);
+                self.follows = Some(interval);
+                records.extend(
+                    (is_ignored || stance.is_ready).then_some(Record::Outlived(id, number, is_ignored)),
+                );
+                records.extend(record_of(term, self.signal).filter(|_| !is_ignored));
             }
         }
-        has_come
+        records
     }
 }

@@ -209,8 +209,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
             FromWorker::Board(address) => {
-                let steps = super::user_signals::greet(term, id, pid, address)?;
-                warden::send(socket, &encode(&ToWorker::Steps(steps))).map_err(|_| Over)?
+                let (steps, deadline) = super::user_signals::greet(term, id, pid, address)?;
+                warden::send(socket, &encode(&ToWorker::Steps(steps, deadline))).map_err(|_| Over)?
             }
             FromWorker::ChildFailed(suspicion, time) => {
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?

@@ -64,7 +64,7 @@ pub fn greet() {
 
 fn show_board() {
     runtime::readiness::learn(|address| match ask_control(&FromWorker::Board(address)) {
-        ToWorker::Steps(all) => all,
+        ToWorker::Steps(all, deadline) => (all, deadline),
         _ => unreachable!("there is no other answer"),
     });
 }
