@@ -351,7 +351,7 @@ pub enum Record {
     Surroundings(u64, Arc<ByteBuf>),
     /// This rank, or `main`, has first been started by that command. So does this.
     Began(WorkerId, u64),
-    /// This rank, or `main`, has set this signal's action so many times, and has blocked it so many times.
+    /// This rank, or `main`, has set this signal's action so many times, and has it blocked or not.
     Readied(WorkerId, i32, [u8; 2]),
     /// A call is to take a name away by a rename, which tells it from another program's. Then it has [`Self::Won`].
     Taking {
@@ -368,11 +368,19 @@ pub enum Record {
     },
     /// This name has come or gone while the job still had the locks of [`Self::Guarding`], so they do not guard it.
     Unguarded(OsString),
+    /// With `--data`: the program has had this signal from outside.
+    Signalled(i32),
+    /// The checkpoint from before such a signal. This outlasts the later ones.
+    Earlier(Box<super::earlier::Earlier>),
+    /// The job's files could not be put back to that.
+    EarlierRefused,
+    /// This rank, or `main`, has had this signal and has not died of it. It says whether that was ignored.
+    Outlived(WorkerId, i32, bool),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UndoLog(Vec<(CheckpointId, Record)>);
+pub struct UndoLog(pub(super) Vec<(CheckpointId, Record)>);
 
 impl Place {
     /// Its name.
@@ -411,6 +419,7 @@ impl Record {
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
+            Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
@@ -418,10 +427,11 @@ impl Record {
     }
 
     /// Whether it is kept as it is when a later checkpoint is whole.
-    fn lasts(&self) -> bool {
+    pub(super) fn lasts(&self) -> bool {
         matches!(
             self,
             Self::KnowsId(_)
+                | Self::Earlier(_)
                 | Self::Renumbered(_)
                 | Self::Surroundings(..)
                 | Self::Began(..)
@@ -535,7 +545,13 @@ impl UndoLog {
             Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
             _ => None,
         };
-        self.records().filter_map(stash_of).chain(self.bins()).collect()
+        let earlier =
+            self.records().filter_map(|it| if let Record::Earlier(it) = it { Some(it) } else { None });
+        self.records()
+            .filter_map(stash_of)
+            .chain(self.bins())
+            .chain(earlier.flat_map(|it| it.undo.stashes()))
+            .collect()
     }
 
     /// The directories into which files are [taken](Record::Taking) to be unlinked.
@@ -577,8 +593,12 @@ impl UndoLog {
 
     /// Those of the changes that have not been undone, the earliest first.
     pub fn outstanding(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.outstanding_entries().iter().map(|(_, record)| record.unwrapped())
+    }
+
+    pub(super) fn outstanding_entries(&self) -> &[(CheckpointId, Record)] {
         let mark = self.0.iter().rposition(|(_, record)| matches!(record, Record::PutBack));
-        self.0[mark.map_or(0, |it| it + 1)..].iter().map(|(_, record)| record.unwrapped())
+        &self.0[mark.map_or(0, |it| it + 1)..]
     }
 
     /// What the program has done that cannot be undone.
