@@ -71,7 +71,7 @@ fn restarted_machines_never_form_the_job_anew() {
     cluster.start(0);
     cluster.start(1);
     assert!(why_ended(&mut cluster, 2).contains("lost machines 0 and 1"));
-    assert!(why_ended(&mut cluster, 0).contains("the job is running"));
+    assert!(why_ended(&mut cluster, 0).contains("the job has ended"));
     assert_eq!((cluster.on(0).id, cluster.on(1).id), (None, None));
 }
 
