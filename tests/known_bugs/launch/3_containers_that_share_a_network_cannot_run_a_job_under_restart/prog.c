@@ -1,0 +1,3 @@
+#include "common.h"
+
+int main(void) { ANSWER(1, "it ran"); }
