@@ -125,10 +125,9 @@ fn a_seek_in_a_standard_stream_works_or_stops_the_job() {
         run(restarting, "output > file && cat file").success(),
         run("", "output > file && cat file").success()
     );
-    assert!(
-        run(restarting, "output > file 2>&1 || cat file")
-            .success()
-            .contains("tried to seek in standard output")
+    assert_eq!(
+        run(restarting, "output > file 2>&1 && cat file").success(),
+        run("", "output > file 2>&1 && cat file").success()
     );
     assert!(run(job, "unsynced < data").failure().contains("sync_with_stdio(false)"));
     // These fail without lockclock too.
