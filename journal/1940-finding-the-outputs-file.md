@@ -12,9 +12,11 @@
 
 Of a pipeline, only the first file counts, so `| tee -a log > screen` may be resumed. A file that the whole script prints to counts only by its contents, since the reader may keep its results elsewhere.
 
+It was a wrong guess that such a file always has some of the output: behind `grep` it may have none. So it must have been seen to be longer, at a checkpoint or once the pipeline has ended after a stop.
+
 A file matches if it has all those lines in order, or ends after some of them, as one does that NFS has not yet written back. So a sibling job's file with the same banner does not, unless its first 4 KB are the same. Files that the program writes itself are left to their own checks.
 The name goes with the count of shown bytes, and not into the manifest: the last checkpoint's output is shown after its commit.
 
 **Cost.** With `--data` and a piped output, the command waits for its pipeline to start: for two looks at `/proc`, or up to 2 s if its caller is busy. A search takes at most a hundredth of the time between checkpoints, and up to 2 s at a stop.
 
-**Left.** A file that no machine of the job finds.
+**Left.** A file that no machine of the job finds, and one to which a filter first writes after the command has been killed or has failed.

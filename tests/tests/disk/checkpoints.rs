@@ -923,23 +923,46 @@ fn nor_into_one_that_takes_the_output_of_srun() {
     job.assert_resumes("");
 }
 
-/// Stops a job whose output goes `through` other programs to its file, and resumes it so. Then it resumes it `rightly`.
-fn is_not_resumed_behind(through: &str, rightly: &str) -> Stoppable {
+fn start_behind(job: &Stoppable, options: &str, way: &str) -> lockclock_tests::Running {
+    let command = format!("(echo $BASHPID > ../pid; exec {})", job.command(options));
+    job.sandbox.shell(&format!("set -o pipefail; cd cluster; {command} {way}"))
+}
+
+/// Stops a job whose output goes `through` other programs to its file.
+fn stopped_behind(through: &str) -> Stoppable {
     let job = Stoppable::new("20");
-    let start = |options: &str, way: &str| {
-        let command = format!("(echo $BASHPID > ../pid; exec {})", job.command(options));
-        job.sandbox.shell(&format!("set -o pipefail; cd cluster; {command} {way}"))
-    };
-    let running = start(CHECKPOINTS, through);
+    let running = start_behind(&job, CHECKPOINTS, through);
     job.await_rest(&running);
     job.await_checkpoint();
     job.shell("kill $(cat pid)");
     assert_eq!(running.finish().status.code(), Some(143));
     job.shell("cp cluster/output kept; touch go");
-    assert!(start("--resume", through).finish().failure().contains("output had the job's output"));
-    job.shell("cp kept cluster/output");
-    start("--resume", rightly).finish().success();
     job
+}
+
+/// Resumes such a job in the same way, and then `rightly`.
+fn is_not_resumed_behind(through: &str, rightly: &str) -> Stoppable {
+    let job = stopped_behind(through);
+    assert!(
+        start_behind(&job, "--resume", through).finish().failure().contains("output had the job's output")
+    );
+    job.shell("cp kept cluster/output");
+    start_behind(&job, "--resume", rightly).finish().success();
+    job
+}
+
+#[test]
+fn nor_if_the_two_commands_reach_that_file_in_different_ways() {
+    for (first, second) in [("> output", "| tee output"), ("| sed s/$/./ > output", "> output")] {
+        let finished = start_behind(&stopped_behind(first), "--resume", second).finish();
+        assert!(finished.failure().contains("output had the job's output"));
+    }
+}
+
+#[test]
+fn but_it_is_behind_a_filter_that_had_written_nothing() {
+    let filter = "| sed -n /absent/p > output";
+    start_behind(&stopped_behind(filter), "--resume", filter).finish().success();
 }
 
 #[test]

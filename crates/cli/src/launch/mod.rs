@@ -113,7 +113,8 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     }
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let mut outcome = if setting.checkpoints.is_some() {
-        restart::run(setting, &report)
+        setting.ends = ends::Ends::own(setting.data.is_some());
+        restart::run(setting.clone(), &report)
     } else {
         supervise(&setting, &report, options.quiet)
     }?;
@@ -126,6 +127,11 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));
     let status = outcome.ending.status;
     report.deliver(outcome)?;
+    // A refusal changes nothing.
+    if ![0, Ending::FAILED].contains(&status) {
+        restart::note_last_length(&setting)
+            .unwrap_or_else(|error| info!("the output's length is not noted: {error}"));
+    }
     Ok(status as u8)
 }
 

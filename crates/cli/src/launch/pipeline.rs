@@ -1,6 +1,5 @@
 //! The programs through which a shell pipes this command's output, as in `lockclock run ... | tee log`.
 
-use super::turns::start_of;
 use lockclock_sys::descendants::children_of;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
@@ -14,8 +13,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-/// How long they may take to open their files, and the time between two looks.
-const STARTING_PATIENCE: Duration = Duration::from_secs(2);
+/// How long they may take to open or to finish their files, and the time between two looks.
+const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_GAP: Duration = Duration::from_millis(2);
 
 /// Their processes, in the order in which the output passes them.
@@ -25,13 +24,15 @@ pub struct Pipeline(Vec<Pid>);
 pub struct Traffic(Vec<(Pid, [u64; 2])>);
 
 /// The first file that one of them has been told to write.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PipedFile {
     pub name: OsString,
-    /// It was empty at the command's start, and not open for appending.
-    is_fresh: bool,
-    /// When its writer began.
-    writer: Option<String>,
+    /// Its length at the command's start.
+    pub length: u64,
+    pub appends: bool,
+    /// Its writer's arguments name it, as those of `tee` do. That is taken to drop nothing.
+    pub is_named: bool,
+    stages: Vec<i32>,
 }
 
 impl PipedFile {
@@ -51,11 +52,10 @@ impl PipedFile {
             let all = [shell].into_iter().chain(unborn).chain(stages).filter(|&it| it != first);
             all.map(|it| Some((it, sleeps_of(it)?))).collect::<Option<Vec<_>>>()
         };
-        let start = Instant::now();
-        while look().is_none_or(|it| look() != Some(it)) && start.elapsed() < STARTING_PATIENCE {
-            thread::sleep(LOOK_GAP);
-        }
-        Pipeline::from(first, shell)?.0.0.into_iter().find_map(|stage| Self::of(stage, shell))
+        await_rest(look);
+        let (Pipeline(stages), _) = Pipeline::from(first, shell)?;
+        let file = stages.iter().find_map(|&stage| Self::of(stage, shell))?;
+        Some(Self { stages: stages.into_iter().map(Pid::as_raw_pid).collect(), ..file })
     }
 
     /// One that its arguments name, as those of `tee` do, or else its output, unless that is the whole script's.
@@ -69,13 +69,30 @@ impl PipedFile {
         };
         let output = (stream_of(stage, 1) != stream_of(shell, 1)).then_some(1);
         let mut numbers = (3..=u8::MAX).filter(is_named).chain(output);
-        let ((name, length), appends) = numbers.find_map(|number| written_file(stage, number))?;
-        Some(Self { name, is_fresh: length == 0 && !appends, writer: start_of(stage.as_raw_pid() as u32) })
+        let (((name, length), appends), number) =
+            numbers.find_map(|it| written_file(stage, it).zip(Some(it)))?;
+        Some(Self { name, length, appends, is_named: number != 1, stages: Vec::new() })
     }
 
-    /// Whether it is an `earlier` command's, and has been emptied for this one.
-    pub fn has_emptied(&self, earlier: &Self) -> bool {
-        self.is_fresh && self.name == earlier.name && self.writer != earlier.writer
+    /// Closes this process's end of the pipeline, and gives the file's length once that has done all that it will.
+    pub fn last_length(&self) -> std::io::Result<u64> {
+        let nowhere = fs::File::options().write(true).open("/dev/null")?;
+        if super::shape::is_one_place() {
+            rustix::stdio::dup2_stderr(&nowhere)?;
+        }
+        rustix::stdio::dup2_stdout(&nowhere)?;
+        await_rest(|| {
+            self.stages.iter().map(|&it| sleeps_of(Pid::from_raw(it)?)).collect::<Option<Vec<_>>>()
+        });
+        Ok(fs::metadata(&self.name)?.len())
+    }
+}
+
+/// Waits until two looks find processes asleep, and find the same.
+fn await_rest<T: PartialEq>(look: impl Fn() -> Option<T>) {
+    let start = Instant::now();
+    while look().is_none_or(|it| look() != Some(it)) && start.elapsed() < PATIENCE {
+        thread::sleep(LOOK_GAP);
     }
 }
 

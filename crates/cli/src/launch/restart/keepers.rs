@@ -5,13 +5,13 @@
 //! What `gzip` or `grep` writes cannot be known so, but the file of a pipeline on the command's own machine can be seen.
 
 use crate::launch::nearby;
-use crate::launch::pipeline::PipedFile;
 use crate::launch::setting::Setting;
+use crate::launch::turns::key_of;
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -29,8 +29,45 @@ const REST_PER_COST: u32 = 100;
 /// What a machine's folder has of them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Keepers {
-    piped: Option<PipedFile>,
+    seen: Option<Seen>,
     found: Vec<Keeper>,
+}
+
+/// The file to which a command could see its output go, straight or through a pipeline.
+#[derive(Clone, Serialize, Deserialize)]
+struct Seen {
+    name: OsString,
+    /// It was at least so long.
+    length: u64,
+    /// Where that command has left a later length, if it could.
+    note: Option<OsString>,
+}
+
+impl Seen {
+    fn last_length(&self) -> u64 {
+        let noted = self.note.as_ref().and_then(|it| fs::read_to_string(it).ok()?.parse().ok());
+        self.length.max(noted.unwrap_or(0))
+    }
+}
+
+/// The name and first length of this command's, and whether it is appended to.
+fn own_file(setting: &Setting) -> Option<(&OsString, u64, bool)> {
+    let ends = &setting.ends;
+    let straight = ends.output_file.as_ref().map(|(name, length)| (name, *length, !ends.is_emptied));
+    straight.or(ends.piped_file.as_ref().map(|it| (&it.name, it.length, it.appends)))
+}
+
+fn note_path(setting: &Setting) -> Option<PathBuf> {
+    let key = key_of(setting.ends.piped_file.as_ref()?);
+    Some(setting.data.as_ref()?.path.join(format!("output-length-{key:016x}")))
+}
+
+/// A filter such as `gzip` or `sort` may write only when its input ends, and by then the wardens have gone. So the command of a
+/// job that has been stopped notes the length in `--data` itself. It can print nothing afterwards.
+pub fn note_last_length(setting: &Setting) -> io::Result<()> {
+    let Some((file, path)) = setting.ends.piped_file.as_ref().zip(note_path(setting)) else { return Ok(()) };
+    let length = file.last_length()?;
+    File::create_new(path)?.write_all(length.to_string().as_bytes())
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,12 +89,18 @@ impl Keeper {
 impl Keepers {
     /// Those that have lost the output, and in which that of this command may go on.
     pub fn cut<'a>(&'a self, setting: &'a Setting) -> impl Iterator<Item = &'a OsStr> {
-        let ends = &setting.ends;
-        let piped = self.piped.iter().zip(&ends.piped_file).filter(|(old, new)| new.has_emptied(old));
-        let known = ends.output_file.as_ref().map(|it| &it.0).or(ends.piped_file.as_ref().map(|it| &it.name));
-        let may_go_on = move |it: &Keeper| known.map_or(ends.is_indirect, |name| *name == it.name);
+        let own = own_file(setting);
+        // A file that is appended to may lack its last bytes after a power cut, since no filter syncs it.
+        let is_emptied = |then: &&Seen| {
+            own.is_some_and(|(name, length, appends)| {
+                *name == then.name && length < then.last_length() && (length == 0 || !appends)
+            })
+        };
+        let emptied = self.seen.as_ref().filter(is_emptied);
+        let may_go_on =
+            move |it: &Keeper| own.map_or(setting.ends.is_indirect, |(name, ..)| *name == it.name);
         let found = self.found.iter().filter(move |it| may_go_on(it) && it.is_cut());
-        piped.map(|(it, _)| &*it.name).chain(found.map(|it| &*it.name))
+        emptied.into_iter().map(|it| &*it.name).chain(found.map(|it| &*it.name))
     }
 }
 
@@ -96,16 +139,16 @@ impl Search {
         setting.ends.is_indirect && self.proved < self.sample.len()
     }
 
-    /// What is known now. It searches if that is due, or `is_last`.
-    pub fn keepers(&mut self, setting: &Setting, is_last: bool) -> Keepers {
+    /// What is known once so many bytes have been `shown`. It searches if that is due, or `is_last`.
+    pub fn keepers(&mut self, setting: &Setting, shown: u64, is_last: bool) -> Keepers {
         let start = Instant::now();
         if self.is_open(setting) && (is_last || start >= self.due) {
             self.search(setting);
             self.due = start + start.elapsed() * REST_PER_COST;
         }
         let mut all = self.earlier.clone();
-        if !self.sample.is_empty() {
-            all.piped = setting.ends.piped_file.clone();
+        if !self.sample.is_empty() && shown > self.shown.start {
+            all.seen = self.seen(setting);
         }
         if !self.found.is_empty() {
             all.found = self.found.clone();
@@ -113,8 +156,22 @@ impl Search {
         all
     }
 
+    /// This machine may not see a head's file, or have an old one of that name.
+    fn seen(&self, setting: &Setting) -> Option<Seen> {
+        let (name, first, _) = own_file(setting)?;
+        let now = fs::metadata(name).ok().filter(|it| self.is_recent(it)).map_or(0, |it| it.len());
+        let has_some = setting.ends.piped_file.as_ref().is_none_or(|it| it.is_named);
+        let length = now.max(first + u64::from(has_some));
+        Some(Seen { name: name.clone(), length, note: note_path(setting).map(Into::into) })
+    }
+
+    fn is_recent(&self, file: &fs::Metadata) -> bool {
+        file.modified().is_ok_and(|it| it + CLOCK_SLACK > self.began)
+    }
+
     /// The user does without what the earlier ones have lost.
     pub fn forgive(&mut self) {
+        self.earlier.seen = None;
         self.earlier.found.retain(|it| !it.is_cut());
     }
 
@@ -127,7 +184,7 @@ impl Search {
                 nearby::files(roots, setting.data.as_ref().map(|it| &*it.path))
             }
         };
-        files.retain(|(_, it)| it.len() > 0 && it.modified().is_ok_and(|it| it + CLOCK_SLACK > self.began));
+        files.retain(|(_, it)| it.len() > 0 && self.is_recent(it));
         let start = Instant::now();
         let files = files.into_iter().take_while(|_| start.elapsed() < READING_PATIENCE);
         let counts: Vec<_>;

@@ -50,13 +50,13 @@ mod workers;
 mod writes;
 
 use super::cluster::Role;
-use super::ends::Ends;
 use super::event::Interrupted;
 use super::nodes::leftovers::Leftovers;
 use super::report::{Outcome, Report};
 use super::setting::Setting;
 use super::signals::{self, Scope};
 use crate::terminal::say;
+pub use keepers::note_last_length;
 use lockclock_protocol::job::Ending;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use network::{Message, Network};
@@ -65,7 +65,6 @@ use std::sync::{Arc, mpsc};
 /// Runs a job that restarts.
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
-    setting.ends = Ends::own(setting.data.is_some());
     setting.ends.output_shape.inspect(|it| super::nodes::layout::keep(it.length));
     if setting.ends.is_slurms {
         relay::find_early();

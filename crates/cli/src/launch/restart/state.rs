@@ -498,11 +498,11 @@ impl Driver for Term {
 
     fn keep(&self, entry: Entry) -> Result<(), String> {
         let _journal = matches!(entry, Entry::Heritage(_)).then(|| self.lock_journal());
-        let keepers =
-            self.warden.folder.as_ref().filter(|_| matches!(entry, Entry::Shown(_))).map(|folder| {
-                let is_last = self.warden.lock().logic.agreement.ending().is_some();
-                folder.search().keepers(&self.warden.setting, is_last)
-            });
+        let shown = if let Entry::Shown(bytes) = entry { Some(bytes) } else { None };
+        let keepers = self.warden.folder.as_ref().zip(shown).map(|(folder, shown)| {
+            let is_last = self.warden.lock().logic.agreement.ending().is_some();
+            folder.search().keepers(&self.warden.setting, shown, is_last)
+        });
         self.write(|folder| match entry {
             Entry::Share(id, share) => folder.keep_share(&self.incarnation, id, share),
             Entry::Heritage(heritage) => folder.keep_heritage(&self.incarnation, heritage),
