@@ -341,6 +341,9 @@ fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/closing_children.c", &["-fopenmp"]);
     compare_in(&sandbox, "./closing_children");
+    let stale = "mkdir old; echo '#!/absent' > old/true; chmod +x old/true; PATH=$PWD/old:$PATH";
+    let job = sandbox.shell(&format!("{stale} ./lockclock run -- ./closing_children"));
+    assert_eq!(job.finish().success(), "RIGHT 60 children succeeded\n");
 }
 
 #[test]
@@ -354,4 +357,24 @@ fn threads_start_though_the_loaders_cache_has_grown() {
     lockclock_tests::eventually("the first thread", || sandbox.path("ready.cue").exists().then_some(()));
     sandbox.shell("head -c 3000000 /dev/zero >> cache; touch go.cue").finish().success();
     assert_eq!(job.finish().success(), "RIGHT 7 shots\n");
+}
+
+#[test]
+fn a_library_inherits_the_rpath_of_the_one_that_needs_it_whatever_the_loader_is_called() {
+    let sandbox = Sandbox::new();
+    let build = r#"mkdir private; ln -s /lib64/ld-linux-x86-64.so.2 ld.so
+        build() { echo "$1" | $CC -fPIC -xc - -Lprivate -L. "${@:2}"; }
+        build 'int kernel(void) { return 0; }' -shared -o private/libkernel.so
+        build 'int kernel(void); int core(void) { return kernel(); }' -shared -o private/libcore.so -lkernel
+        build 'int core(void); int solve(void) { return core(); }' -shared -o libsolver.so -lcore -Wl,--disable-new-dtags,-rpath,$PWD/private
+        build 'int solve(void); int main(void) { return solve(); }' -lsolver -Wl,-rpath,$PWD,-rpath-link,private,-dynamic-linker,$PWD/ld.so"#;
+    sandbox.shell(build).finish().success();
+    compare_in(&sandbox, "./a.out");
+}
+
+#[test]
+fn the_signal_for_a_threads_asynchronous_write_has_its_native_code() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/announced_write.c", &[]);
+    compare_in(&sandbox, "./announced_write");
 }

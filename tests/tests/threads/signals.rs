@@ -234,3 +234,33 @@ fn a_handler_runs_while_its_thread_waits_to_read_or_lock_a_stream() {
 fn going_back_into_a_handler_whose_frames_are_gone_stops_the_job() {
     assert!(with_stream_timeout().run("run -- ./stream_timeout contexts").failure().contains("swapcontext"));
 }
+
+#[test]
+fn siginterrupt_changes_the_action_and_later_ones() {
+    Program::new("actions.c").compare("", "interrupt").success();
+}
+
+#[test]
+fn a_thread_that_keeps_setting_a_handler_asks_nobody_and_still_sees_changes() {
+    Program::new("actions.c").compare("--link 10ms", "repeat").success();
+}
+
+#[test]
+fn a_handler_runs_while_its_thread_waits_to_write_to_a_stream() {
+    let sandbox = with_stream_timeout();
+    for way in ["fputs", "fprintf", "fseek"] {
+        assert_eq!(sandbox.run(&format!("run -- ./stream_timeout {way}")).success(), "live\n");
+    }
+}
+
+#[test]
+fn an_alarm_that_main_has_blocked_outlives_the_thread_that_has_set_it() {
+    Program::new("outlived_signals.c").run("--on-failure continue --failure-timeout 60s", "alarm").success();
+}
+
+#[test]
+fn a_signal_from_within_a_section_that_may_be_discarded_wakes_main() {
+    Program::new("outlived_signals.c")
+        .run("--on-failure continue --failure-timeout 60s", "section")
+        .success();
+}

@@ -14,7 +14,7 @@ use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::signal_board::Step;
 use lockclock_sys::stack::{self, Stack};
-use lockclock_sys::user_signal::{self, Header, Mark};
+use lockclock_sys::user_signal;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use std::cell::Cell;
 use std::io;
@@ -223,6 +223,7 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
                 DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
             }
+            new.inspect(|new| readiness::note_handler(signal, has_handler(new)));
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
     })
@@ -311,9 +312,9 @@ fn relayed(signal: c_int, action: sigaction) -> sigaction {
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
         let mut sa_mask = action.sa_mask;
-        // A system call that is trapped while this is blocked kills the process. gprof's handler blocks every signal.
+        // A fault, or a system call that is trapped, while its signal is blocked kills the process. gprof's handler blocks every signal.
         // SAFETY: the set is whole.
-        unsafe { libc::sigdelset(&mut sa_mask, libc::SIGSYS) };
+        FAULTS.iter().chain(&[libc::SIGSYS]).for_each(|&it| _ = unsafe { libc::sigdelset(&mut sa_mask, it) });
         sigaction { sa_sigaction: relay as Handler as usize, sa_flags, sa_mask, ..action }
     } else {
         action
@@ -454,7 +455,7 @@ pub fn around_actions(ask: fn(c_int), tell: fn(c_int)) {
 pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     AROUND_ACTIONS.get().inspect(|[ask, _]| ask(signal));
     let old = replace_action(signal, new)?;
-    note_step(Step::Action, |it| it == signal && new.is_some());
+    note_step(|it| new.filter(|_| it == signal).map(|_| Step::Action));
     if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
         AROUND_ACTIONS.get().inspect(|[_, tell]| tell(signal));
     }
@@ -462,16 +463,16 @@ pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sig
 }
 
 /// Counts a step towards [`readiness`]. How many a handler takes depends on when its signals come.
-pub(crate) fn note_step(step: Step, is_for: impl Fn(c_int) -> bool) {
+pub(crate) fn note_step(step_for: impl Fn(c_int) -> Option<Step>) {
     if !in_handler() {
-        readiness::note_step(step, is_for);
+        readiness::note_step(step_for);
     }
 }
 
-/// Whether a signal is a duplicate, is ignored or withheld for now, or has come before the program and finds no handler.
+/// Whether a signal is a duplicate, is ignored or withheld for now, or is an echo and finds no handler.
 fn is_dropped(info: &mut siginfo_t) -> bool {
     let signal = info.si_signo as usize;
-    Header::of(info).is(Mark::Early) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
+    is_echo(info) && ACTIONS.try_lock().is_some_and(|it| !has_handler(&it[signal]))
         || !user_signals::admit(info) | user_signals::ignore(info.si_signo)
         || user_signals::withhold(info)
 }
@@ -512,10 +513,22 @@ pub fn die(signal: c_int) {
     });
 }
 
+/// The value of a queued signal whose handler has run in another thread. It only ends a sleep, as that handler would have.
+pub const ECHO: usize = usize::from_le_bytes(*b"lc:echo!");
+
+fn is_echo(info: &siginfo_t) -> bool {
+    // SAFETY: a queued signal has a value.
+    info.si_code == libc::SI_QUEUE && unsafe { info.si_value() }.sival_ptr.addr() == ECHO
+}
+
 /// Calls the program's handler. False if it has none.
 fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> bool {
     let action = action_of(signal);
-    if !has_handler(&action) {
+    // SAFETY: the kernel passes it.
+    if is_echo(unsafe { &*info }) {
+        run(&|| ());
+        return true;
+    } else if !has_handler(&action) {
         return false;
     }
     HANDLED.fetch_or(1 << (signal - 1), Relaxed);

@@ -66,6 +66,7 @@ use std::sync::{Arc, mpsc};
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
     setting.ends = Ends::own(setting.data.is_some());
+    setting.ends.output_shape.inspect(|it| super::nodes::layout::keep(it.length));
     if setting.ends.is_slurms {
         relay::find_early();
     }
@@ -92,6 +93,7 @@ pub fn overhear(mut setting: Setting, machine: u16) -> anyhow::Result<std::io::R
     setting.fix_port()?;
     let (sender, beats) = mpsc::channel();
     let listening = Network::of(&setting, machine)?.listen(machine, move |messages| {
+        let mut messages = messages.filter(|it| !matches!(it, Message::Standing(..)));
         while let Some(Message::Beat(beat)) = messages.next()
             && sender.send(beat.incarnation().is_some()).is_ok()
         {}
