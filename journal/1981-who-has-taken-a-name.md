@@ -16,5 +16,5 @@ These were reasoned through, and not built.
 
 **Cost.** A second round of the wardens for the first `unlink` or `rename` of an older name in an interval. A watcher of the folder sees a move where it saw a removal.
 
-**What is left.** `rmdir` has no bin, since a rename would take a folder that is not empty. Nor has a file that the caller has open, which a checkpoint knows by its last name.
+**What is left.** `rmdir` has no bin, since a rename would take a folder that is not empty. Nor has a file that the caller has open or mapped, which a checkpoint knows by its last name.
 If another program takes a renamed file on within that one round, and the job fails then, the job finds it taken.

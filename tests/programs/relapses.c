@@ -329,6 +329,8 @@ static void flood(void) {
 
 // Takes a task unless another program has, in one of the usual ways.
 static void claims(int (*claim)(void)) {
+    // After a look, the log has all that is due before the program prints.
+    CHECK(access("relapses", F_OK) == 0);
     // A look by way of /proc is not logged, so the claim is the first thing to wait for a warden that is stopped.
     fputs("at one\n", stderr);
     while (access("/proc/self/cwd/one", F_OK) != 0) usleep(10000);

@@ -303,7 +303,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let showing = inquiries::note_stake(term, stake)?;
                 warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?
             }
-            FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
+            FromWorker::Flush => {
+                // Whoever reads what it prints may go on to signal it too.
+                super::user_signals::read_boards(term)?;
+                record(term, Recorder::flush_readings).and_then(|_| grant())?
+            }
             FromWorker::KnowsId(id) => {
                 record_id(term, Record::KnowsId(id), |known| known != id).and_then(|()| go())?
             }

@@ -97,6 +97,12 @@ pub fn descriptors_on(pid: u32, file: &fs::Metadata) -> impl Iterator<Item = Raw
     })
 }
 
+/// Whether it has mapped the file of this name.
+pub fn maps(pid: u32, path: &Path) -> bool {
+    let line_end = [b" ", path.as_os_str().as_encoded_bytes(), b"\n"].concat();
+    fs::read(format!("/proc/{pid}/maps")).is_ok_and(|all| memchr::memmem::find(&all, &line_end).is_some())
+}
+
 /// The flags with which a process has a file open.
 pub fn flags_of(pid: u32, file: RawFd) -> Option<i32> {
     let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{file}")).ok()?;

@@ -305,8 +305,8 @@ impl Recorder {
             (self.pending.get_mut(&attempt).filter(|_| !self.has_given_up)?, resolve(pid, from)?);
         let place = pending.known.get(&from).filter(|_| is_posix(&from))?.place.clone();
         let now = fs::symlink_metadata(&from).ok()?;
-        // A checkpoint knows a removed file that is open by its last name.
-        let is_open = || sight::descriptors_on(pid, &now).next().is_some();
+        // A checkpoint knows a removed file that is open or mapped by its last name.
+        let is_open = || sight::descriptors_on(pid, &now).next().is_some() || sight::maps(pid, &from);
         let (to, is_binned) = match to {
             Some(to) => (resolve(pid, to)?, false),
             None if now.is_file() && !is_open() => (self.stashes.name_in_bin(&from, now.dev())?, true),
