@@ -123,6 +123,16 @@ fn a_nestable_lock_that_was_held_at_the_checkpoint_still_keeps_ranks_out() {
 }
 
 #[test]
+fn signals_cost_threads_no_byte_of_mains_streams() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/threads/signalled_streams.c", &[]);
+    let job = sandbox.run(&format!(
+        "run --on-failure restart --failure-timeout 1h {NO_CHECKPOINTS} -- ./signalled_streams"
+    ));
+    assert_eq!(job.success(), "0 ends, 4000 whole rows\n");
+}
+
+#[test]
 fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     let sandbox = Sandbox::new();
     let job = start_unwary(&sandbox, CHECKPOINTS, "150");

@@ -10,7 +10,7 @@
 use super::checkpoint::rank;
 use super::{child, inheritance, masks, services, stubs};
 use crate::atomics::{self, spinning};
-use crate::base::context::{in_program, is_child, is_rank};
+use crate::base::context::{in_program, is_child, is_deputy, is_rank};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service, Support};
@@ -19,7 +19,7 @@ use crate::libraries::loader;
 use crate::restart::{effects, files};
 use crate::services::{output, settings};
 use crate::stdlib::clocks;
-use crate::trap::dispatch::{SYS_USER_DISPATCH, is_watched, serve_watched, trapped_call};
+use crate::trap::dispatch::{self, SYS_USER_DISPATCH, is_watched, serve_watched, trapped_call};
 use crate::trap::{channels, confinement, first_id, pointers, shelter};
 use libc::{REG_RAX, REG_RIP, c_int, ucontext_t};
 use lockclock::runtime;
@@ -29,6 +29,9 @@ use rustix::io::Errno;
 pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
         // A deputy's is an interrupt.
+        if is_deputy() {
+            return dispatch::repeat_if_swallowed(context);
+        }
         // SAFETY: a signal that has been sent names its sender.
         if in_program() && info.si_code <= 0 && unsafe { info.si_pid() } == signals::own_process() {
             runtime::pass_on_sigsys(info, context);
@@ -37,7 +40,9 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     }
     let (registers, call) = (context.uc_mcontext.gregs, trapped_call(context));
     let (number, site) = (call.number, registers[REG_RIP as usize]);
-    if in_program() && !is_child() {
+    if is_deputy() {
+        dispatch::mark_served(context);
+    } else if in_program() && !is_child() {
         runtime::note_programs_stack(registers[libc::REG_RSP as usize] as usize);
     }
     files::before_call(call);

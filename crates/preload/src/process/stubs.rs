@@ -22,7 +22,7 @@ pub fn find(site: u64) -> usize {
     (stubs as *const ()).addr() + STUB_BYTES * index.expect("system calls are made from too many places")
 }
 
-/// Uses only `rcx`, which a system call destroys anyway.
+/// Uses only `rcx` and `r11`, which a system call destroys anyway.
 #[unsafe(naked)]
 unsafe extern "C" fn stubs() {
     naked_asm!(
@@ -31,6 +31,7 @@ unsafe extern "C" fn stubs() {
         ".rept {stubs}",
         ".org 2b + {bytes} * .Lstub, 0xCC",
         "syscall",
+        "mov r11b, 0",
         "mov rcx, [rip + {routes} + 8 * .Lstub]",
         "jmp rcx",
         ".set .Lstub, .Lstub + 1",

@@ -22,6 +22,7 @@ pub const SYS_USER_DISPATCH: c_int = 2;
 type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
 
 static HANDLER: OnceLock<Handler> = OnceLock::new();
+static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
 
 /// Says what is to see the calls that are trapped.
 pub fn choose(handler: Handler) {
@@ -30,7 +31,6 @@ pub fn choose(handler: Handler) {
 
 /// Traps the calling thread's system calls from now on.
 pub fn start() -> io::Result<()> {
-    static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
     let own_code = OWN_CODE.get_or_init(|| image::code_around((restorer as *const ()).addr()));
     keep_signal(libc::SIGSYS, *HANDLER.get().expect("it is chosen first"), libc::SA_NODEFER);
     // Returning from a fault is a system call too, and need not be seen.
@@ -39,7 +39,34 @@ pub fn start() -> io::Result<()> {
     Signals::blocked().without(libc::SIGSYS).block();
     let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len()];
     // SAFETY: the handler is in place.
-    Ok(unsafe { SystemCall::new(libc::SYS_prctl, arguments).make() }.map(drop)?)
+    unsafe { SystemCall::new(libc::SYS_prctl, arguments).make() }?;
+    IS_TRAPPED.set(true);
+    Ok(())
+}
+
+/// For the handler of a `SIGSYS` that was sent to a deputy. The kernel drops the signal of a trap while that is pending, and the call
+/// would give its own number. So the thread makes it again.
+///
+/// Only such a call leaves it in another's code with its own address in `rcx` and its flags in `r11`, since [`mark_served`] and the stubs clear that.
+pub fn repeat_if_swallowed(context: &mut ucontext_t) {
+    const SYSCALL: [u8; 2] = [0x0f, 0x05];
+    let registers = &mut context.uc_mcontext.gregs;
+    let next = registers[libc::REG_RIP as usize];
+    let call = next - SYSCALL.len() as i64;
+    if IS_TRAPPED.get()
+        && registers[libc::REG_RCX as usize] == next
+&& registers[libc::REG_R11 as usize] as u8 != 0
+        && OWN_CODE.get().is_some_and(|own| !own.contains(&(next as usize)))
+        // SAFETY: it is code.
+        && unsafe { *(call as *const [u8; 2]) } == SYSCALL
+    {
+        registers[libc::REG_RIP as usize] = call;
+    }
+}
+
+/// For the handler of a deputy's trap. A system call spoils that register anyway.
+pub fn mark_served(context: &mut ucontext_t) {
+    context.uc_mcontext.gregs[libc::REG_R11 as usize] = 0;
 }
 
 /// For the handler: the call that has been trapped.
@@ -53,11 +80,13 @@ pub fn trapped_call(context: &ucontext_t) -> SystemCall {
 
 /// Lets the calling thread's system calls through again.
 pub fn stop_watching() {
+    IS_TRAPPED.set(false);
     // SAFETY: it takes no pointer.
     _ = unsafe { SystemCall::new(libc::SYS_prctl, [PR_SET_SYSCALL_USER_DISPATCH]).make() };
 }
 
 thread_local! {
+    static IS_TRAPPED: Cell<bool> = const { Cell::new(false) };
     static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
 }
 
