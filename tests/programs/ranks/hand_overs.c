@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 
 static int ends[2];
 static FILE *stream;
@@ -97,6 +98,45 @@ static void by_pipes_sockets_signals_and_files(void) {
     else hand_over(NULL);
 }
 
+/* With a size, the child is of `vfork`. Rank 0 does nothing else that publishes until rank 1 has looked. */
+static void by_a_child(void) {
+    volatile long *word = region("word", sizeof *word);
+    for (long round = 1; round <= 5; round++) {
+        EQUAL(*word, round - 1);
+        BARRIER();
+        if (rank == 0) {
+            *word = round;
+            if (!(size ? vfork() : fork())) execlp("mkdir", "mkdir", "stored", NULL), _exit(1);
+            CHECK(wait(NULL) > 0);
+            while (!access("stored", F_OK)) usleep(1000);
+        } else {
+            while (access("stored", F_OK)) usleep(1000);
+            EQUAL(*word, round);
+            OK(rmdir("stored"));
+        }
+    }
+}
+
+/* Rank 1 never opens the log. */
+static void by_a_logs_length(void) {
+    volatile long *word = region("word", sizeof *word);
+    if (rank == 0) CHECK(stream = fopen("log", "w"));
+    for (long round = 1; round <= 5; round++) {
+        EQUAL(*word, round - 1);
+        BARRIER();
+        if (rank == 0) {
+            *word = round;
+            fputc('\n', stream), OK(fflush(stream));
+            while (access("seen", F_OK)) usleep(1000);
+            OK(rmdir("seen"));
+        } else {
+            for (struct stat about; OK(stat("log", &about)), about.st_size < round;) usleep(1000);
+            EQUAL(*word, round);
+            OK(mkdir("seen", 0700));
+        }
+    }
+}
+
 static void a_log_saves_no_part_of_a_section(void) {
     struct { pthread_mutex_t mutex; long half; } *shared = region("shared", sizeof *shared);
     if (rank == 0) {
@@ -112,4 +152,4 @@ static void a_log_saves_no_part_of_a_section(void) {
     OK(pthread_mutex_unlock(&shared->mutex));
 }
 
-MAIN(CASE(by_pipes_sockets_signals_and_files), CASE(a_log_saves_no_part_of_a_section))
+MAIN(CASE(by_pipes_sockets_signals_and_files), CASE(by_a_child), CASE(by_a_logs_length), CASE(a_log_saves_no_part_of_a_section))

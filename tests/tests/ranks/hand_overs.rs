@@ -24,6 +24,21 @@ fn in_any_thread() {
 }
 
 #[test]
+fn by_a_child_of_fork() {
+    passes_under(&MODES, "by_a_child");
+}
+
+#[test]
+fn by_a_child_of_vfork() {
+    passes_under(&MODES, "by_a_child 1");
+}
+
+#[test]
+fn by_the_length_of_a_log_that_nobody_reads() {
+    passes_under(&MODES, "by_a_logs_length");
+}
+
+#[test]
 fn in_rust() {
     for mode in MODES {
         let sandbox = Sandbox::new();

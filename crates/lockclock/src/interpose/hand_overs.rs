@@ -84,7 +84,8 @@ pub fn with_stand_ins(mut stand_ins: StandIns) -> StandIns {
     }
     let wrappers = wrappers! {
         |_| tell(), || () => shutdown sendmmsg eventfd_write listen kill killpg sigqueue msync truncate truncate64 ftruncate
-            ftruncate64 chmod fchmod fchmodat utime utimes utimensat futimens setxattr fsetxattr posix_spawn posix_spawnp popen;
+            ftruncate64 chmod fchmod fchmodat utime utimes utimensat futimens setxattr fsetxattr posix_spawn posix_spawnp popen
+            fork _Fork forkpty;
         |_| tell(), hear => open open64 __open_2 __open64_2 openat openat64 __openat_2 __openat64_2 creat creat64 fopen fopen64
             freopen freopen64 mkstemp mkstemp64 mkostemp mkostemp64 mkdtemp mkdir mkdirat mkfifo mkfifoat mknod mknodat link linkat
             symlink symlinkat unlink unlinkat rmdir remove rename renameat renameat2 connect bind accept accept4 sendfile

@@ -20,7 +20,7 @@ use crate::stdlib::spawn_texts::{self, PrivateActions, PrivateTexts, Texts, runn
 use crate::synchronisation;
 use crate::trap::{confinement, delivery, forward, own_entry, strays};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
-use lockclock::interpose::fail;
+use lockclock::interpose::{fail, hand_overs};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::PAGE_SIZE;
@@ -150,7 +150,10 @@ extern "C" fn vfork_for_program() -> pid_t {
 
 routed! {
     // A real `vfork` returns twice on one stack.
-    vfork = |_, _| (if in_program() { vfork_for_program } else { next!(fn vfork() -> pid_t) }) as usize;
+    vfork = |_, _| {
+        hand_overs::tell();
+        (if in_program() { vfork_for_program } else { next!(fn vfork() -> pid_t) }) as usize
+    };
 }
 
 type Actions = *const posix_spawn_file_actions_t;
