@@ -212,6 +212,23 @@ fn under_auto_an_unlock_passes_on_the_store_of_a_thread_that_has_never_faulted()
 }
 
 #[test]
+fn under_auto_a_chain_of_locks_passes_on_what_a_thread_stored_beside_a_section() {
+    for mode in ["stop", "continue"] {
+        let options = format!("--ranks 3 --consistency auto --on-failure {mode} --failure-timeout 1h");
+        assert!(run("bystander_chain", "", &options, MECHANISMS[0]).success().starts_with("RIGHT"), "{mode}");
+    }
+}
+
+#[test]
+fn a_thread_may_exit_near_a_checkpoint_while_its_rank_is_at_a_barrier() {
+    for interval in (10..50).step_by(8) {
+        let job = "--nodes 3 --ranks 6 --workers-per-node 1 --on-failure restart --failure-timeout 1h";
+        let options = format!("{job} --checkpoint-every {interval}ms");
+        assert!(run("watchdogs", "", &options, MECHANISMS[0]).success().starts_with("RIGHT"));
+    }
+}
+
+#[test]
 fn a_rust_ranks_handler_may_use_a_private_atomic_with_all_signals_blocked() {
     let sandbox = Sandbox::new();
     sandbox.install("examples/handler_in_rust");

@@ -19,6 +19,7 @@ const GIVING_UP_PACE: Duration = Duration::from_millis(1);
 
 static ON_END: OnceLock<fn(i32, bool)> = OnceLock::new();
 static FAREWELL: OnceLock<fn(i32)> = OnceLock::new();
+static END_PAUSES: OnceLock<fn()> = OnceLock::new();
 
 thread_local! {
     /// Whether this thread of a rank has only the system call left to make, for which the runtime stands in too.
@@ -27,8 +28,10 @@ thread_local! {
 
 /// Has `farewell` called with the exit status when a rank exits, instead of leaving.
 ///
-/// By then the program's own exit handlers and destructors have run, and its output is flushed.
-pub fn at_exit(farewell: fn(i32)) {
+/// By then the program's own exit handlers and destructors have run, and its output is flushed. A rank that exits at a barrier
+/// cannot leave, and calls only `end_pauses`.
+pub fn at_exit(farewell: fn(i32), end_pauses: fn()) {
+    END_PAUSES.get_or_init(|| end_pauses);
     FAREWELL.get_or_init(|| farewell);
 }
 
@@ -145,6 +148,7 @@ pub(crate) fn before_exec() {
 
 /// A barrier cannot be left, but has handed in all earlier writes. Those of a handler since then would be lost, unless it may make a call.
 fn part_at_barrier() {
+    END_PAUSES.get().inspect(|end_pauses| end_pauses());
     if handlers::may_call() && with_driver(|driver| driver.has_private_stores()) {
         handlers::pass_on();
     }

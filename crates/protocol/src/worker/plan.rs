@@ -204,13 +204,16 @@ impl Worker {
     ///
     /// Under `auto` an unlock passes on unlocked writes, and those of a rank's threads may be bound to any lock. Where sections stay
     /// whole, the threads' never nest. So such writes are saved already, and only the thread's own would be held back.
+    /// Those that are bound to this very lock must be written back before its next holder has it, who may pass them on by another.
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
         let passes_on_others = is_programs && self.has_bystanders && self.consistency == Consistency::Auto;
         self.steps.extend([Step::StoreSection, Step::Compare, Step::AgeCopies]);
         if publishing && is_programs || passes_on_others && !self.sections_stay_whole {
             self.then(Step::HandOver(Some(lock)));
         }
-        if publishing || passes_on_others {
+        if passes_on_others {
+            self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
+        } else if publishing {
             self.then(Step::Publish(Some(lock)));
         }
         let ending = if is_programs { Ending::Unlock } else { Ending::UnlockOwn };

@@ -125,15 +125,16 @@ impl Machine {
         self.term.with(|state| {
             let workers = &mut state.run.workers;
             written.add(std::mem::take(&mut workers.written).blocks());
-            for (&id, worker) in &mut workers.all {
+            for (&id, worker) in &workers.all {
                 // The census was complete, so the registry has it down as gone.
                 let Phase::Paused(standing) = &worker.phase else {
                     let name = self.term.warden.setting.job.name_of(id);
                     return Err(Failure::Obstacle(format!("{name} has ended in the middle of a call")));
                 };
                 written.add(standing.tally.written.blocks());
-                worker.order(&ToWorker::Prepare, Phase::Asked);
             }
+            // All or none: an answer that nobody awaits would come after the order to go on, and be taken for the worker's phase.
+            workers.all.values_mut().for_each(|worker| worker.order(&ToWorker::Prepare, Phase::Asked));
             Ok(())
         })?
     }

@@ -48,7 +48,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     signals::start();
     first_id::start();
     output::real_file::start();
-    runtime::at_exit(end);
+    runtime::at_exit(end, end_pauses);
     runtime::on_own_crash(output::flush_own);
     IS_RANK.store(true, SeqCst);
     if let Err(error) = dispatch::start() {
@@ -76,13 +76,22 @@ pub(super) fn take_pause(stand_still: fn()) {
     }
 }
 
+/// Waits until any pause is over, and allows no other. The warden would wait for ever for a process that had ended within one.
+fn end_pauses() {
+    static HAVE_ENDED: AtomicBool = AtomicBool::new(false);
+    IS_ENDING.set(true);
+    if !HAVE_ENDED.swap(true, SeqCst) {
+        while IS_ENGAGED.swap(true, SeqCst) {
+            Deadline::after(POLL).sleep();
+        }
+    }
+}
+
 fn end(status: c_int) {
     IS_ENDING.set(true);
     output::flush_own();
     if status == 0 && !HAS_ENDED.swap(true, SeqCst) {
-        while IS_ENGAGED.swap(true, SeqCst) {
-            Deadline::after(POLL).sleep();
-        }
+        end_pauses();
         super::leave();
         runtime::leave(0);
     }

@@ -1,4 +1,4 @@
-/* Three ranks end early: by a watchdog's `exit`, or in the control between two barriers. */
+/* Three ranks end early, by a watchdog's `exit`. */
 #include <lockclock.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -10,12 +10,12 @@ static void *watch(void *unused) {
     exit(0);
 }
 
-int main(int argc, char **argv) {
-    int rank = lockclock_rank(), is_watched = rank >= 3 && argv[1][0] != 'c';
+int main(void) {
+    int rank = lockclock_rank(), is_watched = rank >= 3;
     long *steps = lockclock_region("steps", 65536);
     pthread_t watchdog;
     if (is_watched) pthread_create(&watchdog, NULL, watch, NULL);
-    for (int step = 0; is_watched || step < (rank < 3 ? 1500 : 100 * rank); step++) {
+    for (int step = 0; is_watched || step < 1500; step++) {
         steps[600 * rank] = step;
         lockclock_barrier();
     }

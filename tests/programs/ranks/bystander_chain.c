@@ -1,6 +1,6 @@
 /* A thread of rank 0 stores a result with no lock held, while main happens to hold the first mutex. It then announces the result under that mutex.
  * Rank 1 passes the news on to rank 2 under a second one. */
-#include "common.h"
+#include "../../harness/common.h"
 
 struct notice { pthread_mutex_t lock; int is_up; char gap[1 << 20]; };
 static struct { struct notice first, second; int result; } *shared;
@@ -27,15 +27,15 @@ static void *produce(void *unused) {
     return 0;
 }
 
-int main(int argc, char **argv) {
+int main(void) {
     shared = lockclock_region("shared", sizeof *shared);
     NEED(shared->result == 0);
     lockclock_barrier();
     if (lockclock_rank() == 0) {
-        if (!IS_CONTROL) LOCK(&shared->first.lock);
+        LOCK(&shared->first.lock);
         pthread_t producer = spawn(produce, 0);
         sem_wait(&has_stored);
-        if (!IS_CONTROL) UNLOCK(&shared->first.lock);
+        UNLOCK(&shared->first.lock);
         join(producer);
     } else if (lockclock_rank() == 1) {
         wait_for(&shared->first);
