@@ -42,6 +42,8 @@ pub enum OutOfBand {
     Outgrown(crate::standing::Outgrown),
     /// It has none.
     InStep,
+    /// For a command that asks whether it may rejoin.
+    Rewritten(crate::standing::Rewritten),
 }
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.

@@ -10,6 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 /// of its name and value, with the words that name it.
 pub type Outgrown = BTreeMap<u64, String>;
 
+/// The words for those of a command's files that have changed while it ran. So they are the job's, and no loop's.
+pub type Rewritten = BTreeSet<String>;
+
+/// What a command that only listens hears from another machine.
+pub enum Answer {
+    /// Whether that one is in a job that has formed.
+    Formed(bool),
+    /// What it has seen change.
+    Rewritten(Rewritten),
+}
+
 /// One command's. It is empty without `--host-index`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {

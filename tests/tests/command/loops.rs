@@ -74,6 +74,30 @@ fn a_command_rejoins_though_its_script_has_written_other_files_and_the_same_inpu
     assert_eq!([first, second, third].map(|machine| machine.finish().success()).concat(), "total 3\n");
 }
 
+#[test]
+fn and_though_a_file_that_all_share_has_changed_meanwhile() {
+    for (mode, words) in [("continue", "has rejoined"), ("restart", "will take it in")] {
+        let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+        sandbox.compile_ranks("tests/programs/shot.c");
+        sandbox.shell("echo 1 | tee one > model; touch hold").finish().success();
+        let options =
+            format!("--hosts {hosts} --key-file key --ranks 3 --on-failure {mode} --failure-timeout 5s");
+        let start = |index| {
+            sandbox.shell(&format!(
+                "SHOT=one exec ./lockclock run --name {} {options} --host-index {index} -- ./shot hold model",
+                sandbox.job_name()
+            ))
+        };
+        let [first, _second, third] = [0, 1, 2].map(start);
+        third.eventually("the ranks", || third.stderr().contains("ready under").then_some(()));
+        signal(third.pid(), Signal::KILL);
+        third.finish();
+        sandbox.shell("echo 2 > model").finish().success();
+        let third = start(2);
+        third.eventually("its return", || (first.stderr() + &third.stderr()).contains(words).then_some(()));
+    }
+}
+
 /// One machine is `early`, and its first command is killed while it waits for the others.
 fn the_first_job_fails_and_the_second_is_right(mode: &str, early: usize) {
     let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));

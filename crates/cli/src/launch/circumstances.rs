@@ -112,6 +112,10 @@ impl Circumstances {
         surroundings.chain(pipes.map(|it| it.0)).cloned().chain(files).collect()
     }
 
+    pub fn file_words(&self) -> BTreeSet<String> {
+        self.files.keys().map(|name| words_for(name)).collect()
+    }
+
     pub fn has_files(&self) -> bool {
         !self.files.is_empty()
     }

@@ -3,7 +3,7 @@
 use super::circumstances::Circumstances;
 use super::turns;
 use crate::threads;
-use lockclock_node::standing::{Outgrown, Standing};
+use lockclock_node::standing::{Outgrown, Rewritten, Standing};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
@@ -16,6 +16,7 @@ const LOOK_GAP: Duration = Duration::from_millis(200);
 /// A command that follows an error later than this is a user's correction.
 const READING_TIME: Duration = Duration::from_secs(2);
 
+static REWRITTEN: Mutex<Rewritten> = Mutex::new(Rewritten::new());
 static OWN: Mutex<Option<(PathBuf, Record)>> = Mutex::new(None);
 
 #[derive(Serialize, Deserialize)]
@@ -82,10 +83,12 @@ impl Record {
         let mut watched = self.circumstances.clone();
         *own() = Some((path, self));
         threads::spawn(move || {
+            let at_first = watched.file_words();
             while watched.has_files() {
                 thread::sleep(LOOK_GAP);
                 if watched.forget_changed_files() {
                     update(|it| it.circumstances = watched.clone());
+                    *REWRITTEN.lock().expect("a panic aborts") = &at_first - &watched.file_words();
                 }
             }
         });
@@ -102,6 +105,11 @@ fn update(change: impl FnOnce(&mut Record)) {
         change(record);
         record.write(path).unwrap_or_else(|error| debug!("the command's record is out of date: {error}"));
     }
+}
+
+/// Nothing, until this command has seen any change.
+pub fn rewritten() -> Option<Rewritten> {
+    Some(REWRITTEN.lock().expect("a panic aborts").clone()).filter(|it| !it.is_empty())
 }
 
 pub fn note_formed() {

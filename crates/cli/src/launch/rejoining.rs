@@ -14,7 +14,7 @@ use crate::terminal::say;
 use crate::threads;
 use anyhow::Context;
 use lockclock_node::enquiry::Enquiry;
-use lockclock_node::standing::Standing;
+use lockclock_node::standing::{Answer, Rewritten, Standing};
 use lockclock_protocol::Slot;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
@@ -30,8 +30,8 @@ const GAP: Duration = Duration::from_millis(500);
 const QUIET_IF_FORMING: Duration = Duration::from_secs(2);
 const QUIET: Duration = Duration::from_secs(30);
 
-/// Asks the other machines once. Each answer says whether that one is in a job that has formed.
-type Enquirer = Box<dyn FnMut() -> io::Result<Vec<bool>>>;
+/// Asks the other machines once.
+type Enquirer = Box<dyn FnMut() -> io::Result<Vec<Answer>>>;
 
 /// Returns when this command may take `machine`'s place.
 pub fn await_turn(setting: &Setting, machine: u16) -> anyhow::Result<Standing> {
@@ -48,9 +48,13 @@ pub fn await_turn(setting: &Setting, machine: u16) -> anyhow::Result<Standing> {
     let mut own = last
         .take_if(|it| it.is_own())
         .unwrap_or_else(|| Record::after(last.as_ref(), Circumstances::own(setting)));
-    let why = || {
+    let why = |rewritten: &Rewritten| {
         own.circumstances.forget_changed_files();
-        let difference = own.circumstances.differences(&last.as_ref()?.circumstances).pop_first()?;
+        let difference = own
+            .circumstances
+            .differences(&last.as_ref()?.circumstances)
+            .into_iter()
+            .find(|it| !rewritten.contains(it))?;
         Some(format!(
             "this machine has left a job that still runs, and {difference} is not as it was then. So this command waits \
              for that job's end, to begin the next; to rejoin instead, remove {} and run it again",
@@ -76,12 +80,13 @@ pub fn await_turn(setting: &Setting, machine: u16) -> anyhow::Result<Standing> {
 fn await_end(
     setting: &Setting,
     machine: u16,
-    mut why: impl FnMut() -> Option<String>,
+    mut why: impl FnMut(&Rewritten) -> Option<String>,
 ) -> anyhow::Result<bool> {
     let others = setting.others_addresses()?;
     let (mut enquirer, mut has_remarked) = (None::<Enquirer>, false);
     let (mut last_running, mut is_next_forming) = (Instant::now(), false);
-    while let Some(why) = why() {
+    let mut rewritten = Rewritten::new();
+    while why(&rewritten).is_some() {
         let knocks = knock(&others);
         // A job that this machine cannot reach may be running.
         let reaches_half = 2 * knocks.iter().flatten().count() >= others.len();
@@ -101,11 +106,18 @@ fn await_end(
                 continue;
             }
         };
-        is_next_forming |= answers.contains(&false);
-        if answers.contains(&true) {
+        let mut formed = Vec::new();
+        for answer in answers {
+            match answer {
+                Answer::Formed(is_so) => formed.push(is_so),
+                Answer::Rewritten(files) => rewritten.extend(files),
+            }
+        }
+        is_next_forming |= formed.contains(&false);
+        if formed.contains(&true) {
             (last_running, is_next_forming) = (Instant::now(), false);
             if !std::mem::replace(&mut has_remarked, true) {
-                say(why);
+                why(&rewritten).into_iter().for_each(say);
             }
         } else if is_quiet && !std::mem::replace(&mut has_remarked, true) {
             say("waiting to reach the other machines, which may still run the job that this one has left");

@@ -97,6 +97,7 @@ pub struct Daemon<'a> {
     shunned: BTreeSet<Slot>,
     /// Nodes whose commands may be a turn behind this one's. It takes no part in forming the job while there are any.
     doubted: BTreeSet<Slot>,
+    rewritten: crate::standing::Rewritten,
 }
 
 impl<'a> Daemon<'a> {
@@ -144,6 +145,7 @@ impl<'a> Daemon<'a> {
             chore: None,
             chores: Chores::default(),
             shunned: BTreeSet::new(),
+            rewritten: BTreeSet::new(),
         }
     }
 
@@ -543,6 +545,7 @@ impl<'a> Daemon<'a> {
             match order {
                 Order::Survey { round, others } => self.survey(round, &others),
                 Order::Stop(ending) => self.stop(ending),
+                Order::Rewritten(files) => self.rewritten = files,
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::GiveUp(ending) => self.stop_as(None, ending),
                 Order::Chore(chore) => self.chore = Some(chore),

@@ -52,6 +52,9 @@ impl Daemon<'_> {
     pub(super) fn handle_out_of_band(&mut self, from: Slot, out_of_band: OutOfBand) {
         match out_of_band {
             OutOfBand::Ask(round) => {
+                if !self.rewritten.is_empty() {
+                    self.send_out_of_band(from, &OutOfBand::Rewritten(self.rewritten.clone()));
+                }
                 self.send_out_of_band(from, &OutOfBand::Tell(self.snapshot(Some(round)), None))
             }
             OutOfBand::Tell(snapshot, update) if snapshot.slot == from => {
@@ -62,7 +65,7 @@ impl Daemon<'_> {
                 }
                 self.launcher.tell(Notice::Snapshot(snapshot));
             }
-            OutOfBand::Tell(..) => {}
+            OutOfBand::Tell(..) | OutOfBand::Rewritten(_) => {}
             OutOfBand::Profile(update) => self.launcher.tell(Notice::Profile(update)),
             OutOfBand::Outgrown(theirs) => {
                 match self.plan.standing.is_behind(self.plan.job.machine_of(from).0, &theirs) {

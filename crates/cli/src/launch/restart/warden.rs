@@ -324,7 +324,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
             }
             (Message::Note(_), None) => return,
             (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, &theirs) => return,
-            (Message::Standing(..), _) => {}
+            (Message::Standing(..) | Message::Rewritten(_), _) => {}
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
             (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
             (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
@@ -384,6 +384,7 @@ fn beat(warden: &Warden) {
     let mut was_unwritable = false;
     loop {
         wait_while_disk_hangs(warden);
+        let rewritten = crate::launch::record::rewritten();
         let (news, is_formed, is_silent) = warden.with(|state| {
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
@@ -401,6 +402,12 @@ fn beat(warden: &Warden) {
                 .filter(|_| is_silent && is_indispensable(agreement, &state.logic.run.unwritable, now))
             {
                 agreement.give_up(Ending::failed(format!("{why}, and too few other machines answer")));
+            }
+            if let Some(files) = rewritten {
+                agreement
+                    .missing(now)
+                    .iter()
+                    .for_each(|it| links[it].send(Message::Rewritten(files.clone())));
             }
             let missing = || names(agreement.missing(now));
             let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));
