@@ -161,6 +161,23 @@ fn trusted_generated_code_loses_no_atomic_addition() {
     }
 }
 
+#[test]
+fn nor_one_that_is_added_to_a_page_that_has_run_and_data_there_does_no_harm() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/trust/generated_later.c", &[]);
+    for way in ["store", "read", "data"] {
+        let job = sandbox.run(&format!(
+            "run --trust jit --on-failure stop --failure-timeout 1h -- ./generated_later {way}"
+        ));
+        assert_eq!(
+            job.stderr.contains("generated code has an atomic instruction"),
+            way != "data",
+            "{way}: {job:?}"
+        );
+        assert_eq!(job.success(), "30\n", "{way}");
+    }
+}
+
 /// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.
 fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
     let sandbox = with_caller();

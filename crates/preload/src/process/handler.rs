@@ -40,6 +40,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     if in_program() && !is_child() {
         runtime::note_programs_stack(registers[libc::REG_RSP as usize] as usize);
     }
+    crate::trust::before_system_call(call);
     files::before_call(call);
     crate::restart::locks::note_call(call);
     effects::note_call(number, registers[libc::REG_RSP as usize] as usize);

@@ -1,18 +1,25 @@
 //! The code of this process that may be kept from running. A gate is *closed* while its code can be read, but not executed.
 //!
+//! A writable page of generated code that was found harmless is *sealed*: it can be executed, but a store faults and closes its gate again.
+//!
 //! A checkpoint keeps each mapping's protection, so a copy of the process has the same gates closed.
 
 use super::{files, generated};
-use crate::base::context::{ACTIVE, ProcessWide};
+use crate::base::context::{ACTIVE, Flag, ProcessWide};
 use crate::base::image::{self, Object};
-use crate::base::stop;
+use crate::base::{layout, stop};
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
 use lockclock_memory::PAGE_SIZE;
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use rustix::io::Errno;
 use rustix::mm::{MprotectFlags, mprotect};
+use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// A page has room for so many small functions. One that is written more often holds data, and would crawl if it stayed sealed.
+const MOST_SEALINGS: usize = PAGE_SIZE / 8;
+const LONGEST_INSTRUCTION: usize = 15;
 
 /// Pages of code.
 struct Segment {
@@ -34,6 +41,9 @@ struct Gates {
     generated: RangeMap<usize, MprotectFlags>,
     /// Whether some may be executable.
     has_open_generated: bool,
+    sealed: RangeSet<usize>,
+    /// How often each page has been sealed since it was mapped.
+    sealings: BTreeMap<usize, usize>,
     closings: u64,
 }
 
@@ -41,8 +51,11 @@ static GATES: ProcessWide<Gates> = ProcessWide::new(Gates {
     files: Vec::new(),
     generated: RangeMap::new(),
     has_open_generated: false,
+    sealed: RangeSet::new(),
+    sealings: BTreeMap::new(),
     closings: 0,
 });
+static HAS_SEALED: Flag = Flag::new();
 
 /// A gate, as a fault has found it.
 pub struct Gate {
@@ -113,6 +126,27 @@ impl Gates {
             self.has_open_generated = true;
         }
     }
+
+    /// Has this page lack the right to be written when it is opened.
+    fn seal(&mut self, page: Range<usize>) {
+        let sealings = self.sealings.entry(page.start).or_default();
+        *sealings += 1;
+        if *sealings <= MOST_SEALINGS {
+            self.generated.insert(page.clone(), MprotectFlags::empty());
+            self.sealed.insert(page);
+            HAS_SEALED.set(true);
+        }
+    }
+
+    /// Leaves those of these pages that are sealed writable and closed.
+    fn unseal(&mut self, within: Range<usize>) {
+        for sealed in self.sealed.overlapping(&within) {
+            let pages = sealed.start.max(within.start)..sealed.end.min(within.end);
+            self.generated.insert(pages.clone(), MprotectFlags::WRITE);
+            Segment { pages, more: MprotectFlags::WRITE }.allow(MprotectFlags::empty());
+        }
+        self.sealed.remove(within);
+    }
 }
 
 /// Gives these files gates, and no others. All are then closed.
@@ -156,11 +190,48 @@ pub fn open(address: usize) {
 
 /// The same for generated code that needs no gate, until more is generated.
 pub fn open_harmless(address: usize) {
+    // The runtime sets the protection of these itself.
+    let is_runtimes = runtime::is_shared(address) || layout::arena_use(address).is_some();
     GATES.with(|gates| {
+        if !is_runtimes && gates.generated.get(&address) == Some(&MprotectFlags::WRITE) {
+            gates.seal(files::pages_of(address..address + 1));
+        }
         let had_open = gates.has_open_generated;
         gates.open(address);
         gates.has_open_generated = had_open;
     });
+}
+
+pub fn has_sealed() -> bool {
+    HAS_SEALED.get()
+}
+
+/// To be called before the kernel writes these bytes, or changes their mapping.
+pub fn unseal(bytes: Range<usize>) {
+    if !bytes.is_empty() && bytes.end <= isize::MAX as usize {
+        GATES.with(|gates| gates.unseal(files::pages_of(bytes)));
+    }
+}
+
+/// To be called when these bytes are unmapped, since other code may come in their place.
+pub fn forget_sealings(bytes: Range<usize>) {
+    GATES.with(|gates| gates.sealings.extract_if(bytes, |_, _| true).for_each(drop));
+}
+
+/// Lets the instruction at `next` store to `address`, if a seal is what kept it from that.
+pub fn admit_store(next: usize, address: usize) -> bool {
+    GATES.with(|gates| {
+        if !gates.sealed.contains(&address) {
+            return false;
+        }
+        let page = files::pages_of(address..address + 1);
+        gates.unseal(page.clone());
+        // One that stores to its own page needs both rights at once.
+        if next < page.end && next + LONGEST_INSTRUCTION > page.start {
+            gates.open(address);
+        }
+        true
+    })
 }
 
 /// Opens the file at `address`, if there is one. It passed for generated code while it was being mapped, as do the modules that libc loads.

@@ -18,16 +18,21 @@ pub mod strict;
 pub use files::policy;
 
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_child};
+use crate::base::signature::Argument;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{image, trampolines};
 use company::Role;
 use libc::{REG_ERR, REG_RIP, REG_RSP, c_int, ucontext_t};
+use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
+use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::job::Mode;
 
 /// The bit of a fault's error code that says it came of fetching an instruction.
 const FETCH: i64 = 1 << 4;
+/// And that it came of a store.
+const STORE: i64 = 1 << 1;
 
 static IS_EXITING: Flag = Flag::new();
 
@@ -129,6 +134,32 @@ pub fn note_exit() {
     IS_EXITING.set(true);
 }
 
+/// Unseals the generated code that a system call may write to or map anew, since the kernel raises no fault.
+pub fn before_system_call(call: SystemCall) {
+    if !gates::has_sealed() || !in_program() || runtime::inside() {
+        return;
+    }
+    let bytes = |start: usize, length| start..start.saturating_add(length);
+    let mapping = bytes(call.arguments[0], call.arguments[1]);
+    match call.number {
+        libc::SYS_mmap | libc::SYS_munmap | libc::SYS_mremap => {
+            gates::unseal(mapping.clone());
+            gates::forget_sealings(mapping);
+        }
+        libc::SYS_mprotect | libc::SYS_pkey_mprotect | libc::SYS_madvise => gates::unseal(mapping),
+        _ => call.described().for_each(|(argument, value)| match argument {
+            Argument::Pointer(Use::Fills(length) | Use::Updates(length)) => {
+                gates::unseal(bytes(value, length))
+            }
+            Argument::Pointer(Use::Scatters(_)) | Argument::Messages { receives: true, .. } => {
+                gates::unseal(0..isize::MAX as usize)
+            }
+            Argument::Unknown => gates::unseal(bytes(value, PAGE_SIZE)),
+            _ => {}
+        }),
+    }
+}
+
 /// Has `make` make a thread's system call, and closes what that may have made executable.
 pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
     let has = |flag| call.arguments[2] as c_int & flag != 0;
@@ -151,6 +182,9 @@ pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
 /// Sees to a fault at a closed gate, so that the thread can go on. False for any other.
 pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
     let register = |name| context.uc_mcontext.gregs[name as usize];
+    if register(REG_ERR) & STORE != 0 {
+        return gates::has_sealed() && gates::admit_store(register(REG_RIP) as usize, address);
+    }
     let Some(gate) = (register(REG_ERR) & FETCH != 0).then(|| gates::at(address)).flatten() else {
         return false;
     };

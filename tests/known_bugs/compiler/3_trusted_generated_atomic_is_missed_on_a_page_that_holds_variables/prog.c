@@ -1,4 +1,4 @@
-/* Each thread generates an empty function and runs it, and then adds an atomic increment to the same page. The control writes both first. */
+/* Each thread generates a function that stores to its own page, runs it, and then adds an atomic increment to the same page. The control writes both first. */
 #include "common.h"
 
 static long count;
@@ -7,12 +7,12 @@ static pthread_barrier_t barrier;
 static void *add(void *unused) {
     char *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     const char increment[] = "\xf0\x48\xff\x07\xc3"; /* lock incq (%rdi); ret */
-    page[0] = '\xc3';
-    if (control) memcpy(page + 1, increment, 5);
-    ((void (*)(void))page)();
-    memcpy(page + 1, increment, 5);
+    memcpy(page, "\x48\xff\x07\xc3", 4);            /* incq (%rdi); ret */
+    if (control) memcpy(page + 4, increment, 5);
+    ((void (*)(char *))page)(page + 2048);
+    memcpy(page + 4, increment, 5);
     pthread_barrier_wait(&barrier);
-    for (int i = 0; i < 100; i++) ((void (*)(long *))(page + 1))(&count);
+    for (int i = 0; i < 100; i++) ((void (*)(long *))(page + 4))(&count);
     pthread_barrier_wait(&barrier);
     return 0;
 }
