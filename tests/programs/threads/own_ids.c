@@ -1,7 +1,9 @@
 /* Threads have different ids, by which each can name itself. */
 #include "common.h"
 #include <signal.h>
+#include <fcntl.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 enum { COUNT = 24 };
 static pid_t ids[COUNT];
@@ -19,6 +21,8 @@ static void *work(void *place) {
     sprintf(name, "/proc/self/task/%d/stat", id);
     CHECK(!access(name, R_OK) && !sched_getaffinity(id, sizeof cores, &cores));
     CHECK(!timer_create(CLOCK_MONOTONIC, &event, &timer) && !timer_delete(timer));
+    CHECK(!prlimit(id, RLIMIT_STACK, NULL, &(struct rlimit){0}) && getsid(id) >= 0 && !kill(id, 0));
+    CHECK(!fcntl(open(name, O_RDONLY), F_SETOWN_EX, &(struct f_owner_ex){F_OWNER_TID, id}));
     CHECK(!tgkill(getpid(), id, SIGURG) && !raise(SIGURG) && taken == 2);
     pthread_barrier_wait(&barrier);
     return NULL;

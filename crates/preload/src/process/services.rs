@@ -37,6 +37,9 @@ pub fn serve_anyone(call: SystemCall, site: usize, context: &mut ucontext_t) -> 
 
 /// Serves a call of the program's. Some services first turn it into other calls.
 pub fn serve_program(call: SystemCall) -> Emulated {
+    if let made @ Some(_) = thread_ids::make_with_real(call, serve_program) {
+        return made;
+    }
     settings::refuse_if_astray(call);
     let make = |call| serve_as_it_is(call).unwrap_or_else(|| call.make_staged());
     let rewritten = first_to_make(call, |service| match service {
@@ -120,7 +123,7 @@ fn serve(service: Service, call: SystemCall) -> Emulated {
 fn on_former_entry(call: SystemCall) -> Emulated {
     let by_thread = thread_ids::HAS_PREFIX.get().then(thread_ids::shown);
     let mut ids = by_thread.into_iter().chain(HAS_FORMER_ID.get().then(mains_process));
-    ids.find_map(|id| own_entry::make_on(call, id))
+    ids.find_map(|id| own_entry::make_on(call, id, make_here))
 }
 
 fn read_input(buffer: usize) -> Emulated {

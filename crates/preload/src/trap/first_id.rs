@@ -91,7 +91,7 @@ pub fn emulate(call: SystemCall, site: usize) -> Emulated {
         SYS_setpriority | SYS_getpriority if kind == PRIO_PROCESS as c_int => (&[], &[1]),
         SYS_perf_event_open => (&[], &[1]),
         SYS_timer_create => return super::first_thread::create_timer(call),
-        _ => return own_entry::make_on(call, mains_process()),
+        _ => return own_entry::make_on(call, mains_process(), |_| None),
     };
     with_real_ids(call, process, thread).map(SystemCall::make_staged)
 }

@@ -25,7 +25,7 @@ pub fn is_child(id: pid_t) -> bool {
 }
 
 /// Does a call on a name below `/proc`, if that has the id which the program is `shown`.
-pub fn make_on(call: SystemCall, shown: pid_t) -> Emulated {
+pub fn make_on(call: SystemCall, shown: pid_t, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
     let index = call.signature().iter().position(|it| matches!(it, Argument::Pointer(Use::Text)))?;
     let name = call.text(index)?.to_bytes().strip_prefix(b"/proc/")?;
     let is_first_id = |part: &[u8]| str::from_utf8(part).is_ok_and(|it| it.parse() == Ok(shown));
@@ -46,5 +46,6 @@ pub fn make_on(call: SystemCall, shown: pid_t) -> Emulated {
     }
     // SAFETY: the name ends with a zero, and outlives the call.
     (is_changed && !is_dealt_again(shown))
-        .then(|| unsafe { call.with(index, real.as_ptr().expose_provenance()) }.make_staged())
+        .then(|| unsafe { call.with(index, real.as_ptr().expose_provenance()) })
+        .map(|call| make(call).unwrap_or_else(|| call.make_staged()))
 }

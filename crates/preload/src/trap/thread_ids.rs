@@ -2,7 +2,8 @@
 //! number above it, where no real id has a bit.
 
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
-use crate::base::signals::{mains_process, programs_thread};
+use crate::base::signals::{mains_process, own_process, programs_thread};
+use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, coherence::caches};
 use libc::pid_t;
 use lockclock::runtime;
@@ -59,4 +60,39 @@ pub fn shown() -> pid_t {
         MAIN => mains_process(),
         _ => PREFIX.with(|known| known.map_or(0, |it| it.1)) << REAL_BITS | programs_thread(),
     }
+}
+
+/// Has `make` make a call with the real id, if it has this thread's shown one where any thread stands for its process, or for a
+/// descriptor's owner. [`first_thread`](super::first_thread) has the calls that are about one thread.
+pub fn make_with_real(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
+    use libc::*;
+    const F_SETOWN_EX: c_int = 15;
+    let make = |call: SystemCall| Some(make(call).unwrap_or_else(|| call.make_staged()));
+    let index = match call.number {
+        _ if !HAS_PREFIX.get() => return None,
+        SYS_kill
+        | SYS_rt_sigqueueinfo
+        | SYS_prlimit64
+        | SYS_move_pages
+        | SYS_migrate_pages
+        | SYS_getsid
+        | SYS_getpgid
+        | SYS_sched_rr_get_interval
+        | SYS_process_vm_readv => 0,
+        SYS_fcntl if call.arguments[1] as c_int == F_SETOWN => 2,
+        // SAFETY: the call's pointers are null or good, and the copy outlives it.
+        SYS_fcntl if call.arguments[1] as c_int == F_SETOWN_EX => unsafe {
+            let [kind, owner] = *(call.arguments[2] as *const [pid_t; 2]).as_ref()?;
+            let real = [kind, programs_thread()];
+            return is_shown(owner).then(|| make(call.with(2, real.as_ptr().expose_provenance())))?;
+        },
+        _ => return None,
+    };
+    // SAFETY: it only names this process.
+    is_shown(call.arguments[index] as pid_t)
+        .then(|| make(unsafe { call.with(index, own_process() as usize) }))?
+}
+
+fn is_shown(id: pid_t) -> bool {
+    id == shown() && id != programs_thread()
 }
