@@ -22,3 +22,5 @@ The danger is a count that the program never reaches again. So steps within hand
 | A block that depended on the time never came again, and SIGTERM waited for ever | Only a block that still stood counts. A new signal waits only while it would be fatal, and for at most 10 s more than twice the lost time |
 | A signal that had been ignored waited for the step that made it fatal | The log says which signals a worker has outlived. One that it had ignored is dropped |
 | A step that was not counted left a handled signal fatal | One that has been outlived never kills: it waits for a handler |
+
+In one run of about 25, a rank installed its handler, had SIGUSR1 directly and was killed, all between two looks of its warden. The replay killed it. So SIGUSR1 and SIGUSR2 count as outlived without a record.

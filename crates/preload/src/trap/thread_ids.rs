@@ -89,8 +89,8 @@ pub fn make_with_real(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulate
         _ => return None,
     };
     // SAFETY: it only names this process.
-    is_shown(call.arguments[index] as pid_t)
-        .then(|| make(unsafe { call.with(index, own_process() as usize) }))?
+    let real = unsafe { call.with(index, own_process() as usize) };
+    is_shown(call.arguments[index] as pid_t).then(|| make(real))?
 }
 
 fn is_shown(id: pid_t) -> bool {

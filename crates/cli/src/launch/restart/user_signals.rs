@@ -308,7 +308,13 @@ impl Kept {
             };
             let stance = stances.get(&(id, number)).copied().unwrap_or_default();
             let outlived = stance.outlived.filter(|_| self.is_replayed);
-            let mark = if is_early || outlived.is_some() { Mark::Harmless } else { Mark::Forwarded };
+            // A worker that dies just after it has had a warning directly leaves no record, but most likely had a handler.
+            let is_old_warning = self.is_replayed && !self.signal.asks_for_end();
+            let mark = if is_early || is_old_warning || outlived.is_some() {
+                Mark::Harmless
+            } else {
+                Mark::Forwarded
+            };
             // Its handler may have it ignored from then on.
             let is_ignored = self.signal.is_ignored_by(*pid as i32);
             if outlived == Some(true) {
