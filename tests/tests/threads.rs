@@ -638,8 +638,7 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     assert!(
         program.run("--on-failure continue", "mapped-section").failure().contains("while it held a lock")
     );
-    program.compare("", "flockfile").success();
-    assert!(program.run("--tag-output", "flockfile").failure().contains("stdout locked with flockfile"));
+    program.is_stopped("flockfile", "stdout locked with flockfile");
     program.is_stopped("protection", "handler for SIGSEGV");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");

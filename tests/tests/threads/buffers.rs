@@ -8,8 +8,3 @@ fn a_stream_has_the_buffer_that_setvbuf_gives_it() {
     sandbox.compile("tests/programs/threads/buffered.c", &[]);
     assert_eq!(sandbox.run("run -- ./buffered").success(), "0 30000\n".repeat(3));
 }
-
-#[test]
-fn a_row_within_flockfile_stays_whole_though_its_thread_stores_to_an_atomic() {
-    super::Program::new("locked_rows.c").compare("", "").success();
-}

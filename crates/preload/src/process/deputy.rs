@@ -10,7 +10,6 @@ use crate::base::signal_set::Signals;
 use crate::base::signals::{own_process, own_thread, programs_thread};
 use crate::remote::pieces::{Kind, Line};
 use crate::remote::{self, INTERRUPT, coherence, descriptors};
-use crate::services::output;
 use crate::trap::{dispatch, strays};
 use lockclock::next;
 use lockclock::runtime::{self, mail};
@@ -110,8 +109,6 @@ impl Deputy {
             // SAFETY: it takes no pointer.
             own.get_or_init(|| unsafe { next!(fn pthread_self() -> libc::pthread_t)() });
             serve(ToCaller { caller, queue });
-            // Nobody is left to be told of an error.
-            _ = output::free_floor();
             dispatch::stop_watching();
         });
         Self { pieces, thread }

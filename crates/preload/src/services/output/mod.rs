@@ -13,7 +13,6 @@
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
 pub mod by_name;
-mod floor;
 mod held;
 pub mod parked;
 pub mod real_file;
@@ -72,7 +71,6 @@ pub static IS_PRINTING_EARLY: Flag = Flag::new();
 static IS_SHOWING: Flag = Flag::new();
 /// Whether what it sends of standard output is to be [parked].
 static IS_PARKING: Flag = Flag::new();
-static HAS_FLOOR: Flag = Flag::new();
 static PRINTS_UNLOCKED: Flag = Flag::new();
 static IS_PAST_MAIN: Flag = Flag::new();
 /// The error that is owed on each stream, or 0.
@@ -142,7 +140,7 @@ pub fn before(call: &Call) {
     }
     let is_cut = |line: &mut Held| line.owed_before(call, true) > 0;
     let is_locked = is_locked();
-    if is_locked && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) && !take_floor() {
+    if is_locked && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {
         stop(format_args!(
             "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
              parts of its own; print under a mutex instead"
@@ -154,38 +152,6 @@ pub fn before(call: &Call) {
     for index in 0..2 {
         send_unasked(index, |line| line.owed_before(call, is_locked && index == 0));
     }
-}
-
-/// False if some of the other threads' text would not heed the [`floor`].
-fn take_floor() -> bool {
-    if !HAS_FLOOR.get() && !streams().is_tagged && !runtime::ordering::has_begun() && !may_wait_for_a_thread()
-    {
-        let take = |()| !may_wait_for_a_thread() && floor::take();
-        HAS_FLOOR.set(remote::try_ask(MAIN, take, ()) == Some(true));
-    }
-    HAS_FLOOR.get()
-}
-
-/// Sends the rest of this thread's text, and lets the others' follow.
-fn yield_floor() {
-    if HAS_FLOOR.replace(false) {
-        flush_streams();
-        send_unasked(0, |line| line.len());
-        if let Some(Err(error)) = IS_AWAITING_READER.during(|| remote::try_ask(MAIN, |()| free_floor(), ())) {
-            owe(0, error);
-        }
-    }
-}
-
-/// In `main`'s process: frees the floor if this thread has it. So must a deputy whose caller has ended.
-pub fn free_floor() -> Result<(), c_int> {
-    if !floor::is_holder() {
-        return Ok(());
-    }
-    runtime::pause::forbidden(|| {
-        let _turn = TURNS[0].lock().expect("never poisoned");
-        write_all(0, &floor::free())
-    })
 }
 
 /// Notes whether any loaded file puts bytes into a stream's buffer without its lock.
@@ -358,9 +324,6 @@ pub fn note_unlocked(stream: *mut FILE) {
     if let Some(index) = shared_index(stream).filter(|&index| LOCKINGS[index].load(Relaxed) > 0) {
         LOCKINGS[index].fetch_sub(1, Relaxed);
         end_call(index);
-        if !is_locked() {
-            yield_floor();
-        }
     }
 }
 
@@ -476,13 +439,12 @@ pub fn flush_for_good() {
     }
     if !IS_PAST_MAIN.get() {
         flush_own();
-        yield_floor();
     }
 }
 
 /// The same once the job has ended, and `main` may be gone. For the process's first thread, whose writes are not trapped.
 pub fn flush_without_main() {
-    _ = write_all(0, &[floor::free(), parked::take(usize::MAX)].concat());
+    _ = write_all(0, &parked::take(usize::MAX));
     LINES.with(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
             // No program is left to be told, and `exit` tells of no such error either.
@@ -642,11 +604,7 @@ fn print_after(end: usize, index: usize, text: &[u8], may_be_mapped: bool) -> Re
     runtime::pause::forbidden(|| {
         let _turn = TURNS[index].lock().expect("never poisoned");
         if index == 0 {
-            let parked = parked::take(end);
-            if floor::keeps(&parked) && floor::keeps(text) {
-                return Ok(None);
-            }
-            write_all(index, &parked)?;
+            write_all(index, &parked::take(end))?;
         }
         let stream = [rustix::stdio::stdout(), rustix::stdio::stderr()][index];
         let before = may_be_mapped.then(|| tell(stream).ok()).flatten();
