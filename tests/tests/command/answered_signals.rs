@@ -79,6 +79,7 @@ fn a_program_that_has_tidied_up_and_failed_is_resumed_with_its_files_from_before
         touch(&sandbox, "tidy");
         job.ends_with(status);
         if name == "USR1" {
+            resume(&sandbox).ends_with(status);
             fs::remove_dir_all(sandbox.path("saved/machine-1")).unwrap();
         }
         is_resumed_from_before_the_signal(&sandbox);
@@ -106,6 +107,7 @@ fn the_last_checkpoint_is_still_there_if_the_earlier_one_is_refused() {
     job.saves_after("marked y\n");
     touch(&sandbox, "tidy");
     job.ends_with(85);
+    resume(&sandbox).ends_with(85);
     assert!(resume(&sandbox).ends_with(70).contains("another --resume"));
     resume(&sandbox).ends_with(85);
     assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"ayanother\nz");

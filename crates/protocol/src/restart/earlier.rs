@@ -18,7 +18,7 @@ const SIGINT: i32 = 2;
 const MOST_LOGS: u64 = 4;
 const SLACK_BYTES: u64 = 16 << 20;
 const RECORD_BYTES: u64 = 256;
-/// More work than this is done again only if the program has failed in the same way when it was resumed.
+/// So much work after a Ctrl-C is done again at once. Any other is only if the program has failed in the same way when it was resumed.
 const LITTLE_WORK: Duration = Duration::from_secs(3600);
 
 /// Such a checkpoint.
@@ -85,13 +85,15 @@ impl Heritage {
         self.earlier().map(|it| it.manifest.id)
     }
 
-    /// A signal that makes the last checkpoint the one to keep, if one has come before the `next`. None does after a Ctrl-C for the
+    /// A signal that makes the last checkpoint the one to keep, if one has come before the `next`. None does after a Ctrl-C or its like for the
     /// same command, whose user may only be growing impatient.
     fn new_signal(&self, next: Option<CheckpointId>) -> Option<i32> {
-        let interrupted = self.earlier().filter(|it| it.signal == SIGINT).map(|it| it.successor.0.founder);
+        let interrupted = |signal| {
+            self.earlier().filter(|it| [SIGINT, signal].contains(&it.signal)).map(|it| it.successor.0.founder)
+        };
         let signals = self.undo.outstanding_entries().iter().filter_map(|it| match *it {
             (interval, Record::Signalled(signal))
-                if next.is_none_or(|it| interval < it) && interrupted != Some(interval.founder) =>
+                if next.is_none_or(|it| interval < it) && interrupted(signal) != Some(interval.founder) =>
             {
                 Some(signal)
             }
@@ -146,7 +148,8 @@ impl Heritage {
         let work =
             last.cost.taken.zip(earlier.successor.1).and_then(|(end, start)| end.duration_since(start).ok());
         self.is_answer(ending)
-            && (work < Some(LITTLE_WORK) || earlier.failures[0] == earlier.failures[1])
+            && (earlier.signal == SIGINT && work < Some(LITTLE_WORK)
+                || earlier.failures[0] == earlier.failures[1])
             && !self.undo.outstanding().any(|it| matches!(it, Record::EarlierRefused))
     }
 
