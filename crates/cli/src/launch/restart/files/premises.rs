@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::{fs, io, iter, path};
 
 /// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
@@ -34,6 +35,9 @@ const OF_THE_TASK: [&str; 5] =
 const SHORT_NAME: usize = 3;
 /// One member adds no input that no argument names to so many sources, each of which it looks at in every checkpoint.
 const MAX_SOURCES: usize = 1000;
+
+/// Such inputs that the program has read in two intervals. It will find a change to one by itself.
+static REREAD: Mutex<BTreeSet<Place>> = Mutex::new(BTreeSet::new());
 
 /// This member's part of the next checkpoint's: what it has seen read since the last, and what it `answers_for` of that one's.
 pub fn gather(
@@ -57,7 +61,12 @@ pub fn gather(
         add_sources(&mut premises, readings(undo.outstanding()), &now);
         for Reading { place, target, version, .. } in readings(undo.outstanding()) {
             let place = Place { disks: place.disks, path: target.clone() };
-            if premises.sources.len() < MAX_SOURCES
+            let mut reread = REREAD.lock().expect("a panic aborts");
+            if earlier.sources.contains_key(&place) && !is_named(place.path(), earlier, &now) {
+                premises.sources.remove(&place);
+                reread.insert(place);
+            } else if premises.sources.len() < MAX_SOURCES
+                && !reread.contains(&place)
                 && version.stamp.1 < *STARTED
                 && is_among_users_files(place.path())
                 && answers_for(&place)
