@@ -480,6 +480,24 @@ fn so_does_a_file_that_is_open_under_a_removed_name_though_it_has_another() {
 }
 
 #[test]
+fn a_job_goes_back_however_few_descriptors_it_has_to_spare() {
+    for spare in 3..=6 {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/crowded.c", &[]);
+        let run = format!("./lockclock run --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+        let job = sandbox.shell(&format!("ulimit -n 256; exec {run} -- ./crowded {spare}"));
+        job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+        let status = || await_status(&sandbox, "main to run", |_| true);
+        let checkpoints = || status()["restart"]["checkpoints"].as_u64().unwrap_or(0);
+        let (before, is_put_off) = (checkpoints(), || spare < 6 && job.stderr().contains("put off"));
+        job.eventually("a checkpoint", || (is_put_off() || checkpoints() > before + 1).then_some(()));
+        kill_mains_machine(&status());
+        fs::write(sandbox.path("go"), "").unwrap();
+        assert_eq!(job.finish().success(), "done\n", "{spare}");
+    }
+}
+
+#[test]
 fn what_another_program_did_is_never_done_twice() {
     let sandbox = Sandbox::new();
     let (job, status) = start_tethered(&sandbox, NO_CHECKPOINTS, "child");

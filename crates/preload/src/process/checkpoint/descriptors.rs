@@ -7,7 +7,7 @@ use super::removed::Removed;
 use super::spooled::Spooled;
 use crate::base::context::{MAIN, is_rank};
 use crate::base::signals;
-use crate::base::system_call::borrow;
+use crate::base::system_call::{SystemCall, borrow};
 use crate::remote::descriptors;
 use crate::remote::identity::Identity;
 use crate::restart::aliases::{self, Numbers};
@@ -27,6 +27,8 @@ use std::os::unix::ffi::OsStrExt;
 
 /// Devices that are the same whenever they are opened.
 const STATELESS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+/// What [`Descriptors::restore`] always needs for itself: copies of the three streams, and two for the file in hand.
+const SPARE: usize = 5;
 
 enum Source {
     /// One of the job's three streams, with its flags.
@@ -181,6 +183,11 @@ impl Descriptors {
             };
             kept.push((number, fcntl_getfd(borrow(number)).unwrap_or(FdFlags::empty()), source, locks));
         }
+        let sockets = kept.iter().filter(|it| matches!(it.2, Source::Pair(_))).count();
+        let spare = SPARE + inherited::extras().len() + sockets;
+        if (files.len() + spare) as u64 > limit_of_a_copy() {
+            return Err(format!("has fewer than {spare} descriptors to spare under `ulimit -Hn`"));
+        }
         Ok(Self(kept))
     }
 
@@ -305,6 +312,16 @@ impl Descriptors {
         }
         Ok(copies)
     }
+}
+
+/// How many descriptors a copy may have. It begins with its node's limit, whatever the program has made of its own.
+fn limit_of_a_copy() -> u64 {
+    let node = getppid().map_or(0, |it| it.as_raw_pid() as usize);
+    let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: libc::RLIM_INFINITY };
+    let arguments = [node, libc::RLIMIT_NOFILE as usize, 0, &raw mut limit as usize];
+    // SAFETY: it writes only the limit.
+    _ = unsafe { SystemCall::new(libc::SYS_prlimit64, arguments) }.make_raw();
+    limit.rlim_max
 }
 
 /// A copy of a descriptor under none of the numbers that are `needed`. It is above them all, unless the process's limit is in the way.
