@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 int main(int argc, char **argv) {
+    // After a look, the log has all that is due before the program prints.
+    if (access(".", F_OK)) return 3;
     fputs("ready\n", stderr);
     while (access("/proc/self/cwd/start", F_OK)) usleep(1000);
     puts((strcmp(argv[1], "rename") ? unlink("task") : rename("task", "mine")) < 0 ? "lost" : "won");
