@@ -148,6 +148,23 @@ fn openblas_is_known_under_the_name_of_any_blas() {
 }
 
 #[test]
+fn an_archive_of_that_name_is_trusted_only_if_it_is_no_other_makers() {
+    for (maker, verdict) in [("blas", "trusted"), ("openblas-openmp", "unknown"), ("blis-serial", "unknown")]
+    {
+        let script = format!(
+            "mkdir {maker}; echo 'int dot(void) {{ return 0; }}' | cc -c -xc - -o dot.o; ar rc {maker}/libblas.a dot.o
+            ln -s {maker}/libblas.a; echo 'int dot(void); int main(void) {{ return dot(); }}' > user.c
+            ./lockclock cc user.c libblas.a; ./lockclock doctor ./a.out"
+        );
+        let said = Sandbox::new().shell(&script).finish().success();
+        assert!(
+            said.lines().any(|line| line.trim().starts_with(verdict) && line.contains("a.out")),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;
@@ -337,4 +354,17 @@ fn threads_start_though_the_loaders_cache_has_grown() {
     lockclock_tests::eventually("the first thread", || sandbox.path("ready.cue").exists().then_some(()));
     sandbox.shell("head -c 3000000 /dev/zero >> cache; touch go.cue").finish().success();
     assert_eq!(job.finish().success(), "RIGHT 7 shots\n");
+}
+
+#[test]
+fn a_library_inherits_the_rpath_of_the_one_that_needs_it_whatever_the_loader_is_called() {
+    let sandbox = Sandbox::new();
+    let build = r#"mkdir private; ln -s /lib64/ld-linux-x86-64.so.2 ld.so
+        build() { echo "$1" | $CC -fPIC -xc - -Lprivate -L. "${@:2}"; }
+        build 'int kernel(void) { return 0; }' -shared -o private/libkernel.so
+        build 'int kernel(void); int core(void) { return kernel(); }' -shared -o private/libcore.so -lkernel
+        build 'int core(void); int solve(void) { return core(); }' -shared -o libsolver.so -lcore -Wl,--disable-new-dtags,-rpath,$PWD/private
+        build 'int solve(void); int main(void) { return solve(); }' -lsolver -Wl,-rpath,$PWD,-rpath-link,private,-dynamic-linker,$PWD/ld.so"#;
+    sandbox.shell(build).finish().success();
+    compare_in(&sandbox, "./a.out");
 }

@@ -1,6 +1,6 @@
 //! `--resume` never mixes two times: of a program's scripts, inputs and variables, or of its files.
 
-use crate::stoppable::{NO_CHECKPOINTS, Stoppable, assert_stopped_at};
+use crate::stoppable::{NO_CHECKPOINTS, Stoppable, assert_stopped_at, black_out};
 use lockclock_tests::{Running, Sandbox, Signal, installed, signal};
 
 const SCRIPT: &str = r#"
@@ -179,4 +179,64 @@ fn the_job_itself_may_have_turned_a_link_on_the_way_to_an_input() {
     let setup = "mkdir a b; echo 40 > a/it; echo 50 > b/it; ln -s a now; ln -s now/it depth";
     let sandbox = stopped_script(&script, setup, "SHOT=1");
     assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+}
+
+#[test]
+fn a_change_during_a_childs_life_is_its_own_only_if_its_command_leads_there() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let running =
+        |command: &str| SCRIPT.replace("os.write(2", &format!("os.system('{command}')\nos.write(2"));
+    let setup = r#"echo 40 > depth; echo 'sh inner.sh' > outer.sh; echo 'echo 50 > "$PWD/depth"' > inner.sh"#;
+    for command in ["sh outer.sh", "sed -i s/4/5/ dep*"] {
+        let sandbox = stopped_script(&running(command), setup, "SHOT=1");
+        assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+    }
+    let script = running("echo resting >&2; until [ -e changed ]; do sleep 0.02; done")
+        .replace("while not", "open('reaped', 'w')\nwhile not");
+    let change = "echo 50 > depth; touch changed; until [ -e reaped ]; do sleep 0.02; done";
+    let said =
+        start(&stopped_after(&script, setup, "SHOT=1", change), "SHOT=1", "--resume").finish().failure();
+    assert!(said.contains("depth has changed since the program read it"), "{said}");
+}
+
+#[test]
+fn an_input_that_no_argument_names_counts_unless_others_keep_it_up() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let script = SCRIPT
+        .replace("os.write(2", "[open(it).read() for it in ('shot.par', 'list', 'orders')]\nos.write(2");
+    let sandbox =
+        stopped_after(&script, "echo 40 | tee depth shot.par list orders", "SHOT=1", "echo stop > orders");
+    sandbox.shell("echo go > orders; echo 41 >> list; echo 50 > shot.par").finish().success();
+    let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
+    assert!(said.contains("shot.par has changed since the program read it"), "{said}");
+    sandbox.shell("echo 40 > shot.par").finish().success();
+    assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+}
+
+#[test]
+fn a_job_that_was_killed_is_resumed_from_a_backup_by_tar() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    // A new name ends every burst of writes. In the second job one goes on until the kill.
+    let ended = SCRIPT.replace("os.write(2", "os.mkdir('made')\nos.write(2");
+    let endless = SCRIPT
+        .replace("os.write(2", "file = os.open('result', os.O_WRONLY)\nos.write(2")
+        .replace("time.sleep(0.02)", "os.pwrite(file, b'b', 0)");
+    for script in [ended, endless] {
+        let sandbox = Sandbox::new();
+        let shell = |script: &str| sandbox.shell(script).finish().success();
+        shell(&format!(
+            "cat > shot.py <<'END'\n{script}\nEND\necho VELOCITY = 1500 > model.py; echo 40 > depth"
+        ));
+        let job = start(&sandbox, "SHOT=1", "");
+        job.eventually("the program to rest", || job.stderr().contains("resting").then_some(()));
+        black_out(job);
+        shell("tar -H gnu -cf all.tar data result; rm -r data result; tar -xf all.tar; touch go");
+        assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
+    }
 }

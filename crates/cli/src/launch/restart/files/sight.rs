@@ -27,7 +27,7 @@ fn obstacle_now(pid: u32, change: &Change) -> Option<&'static str> {
     let is_hidden = match change {
         Change::Look(_) | Change::Read(_) | Change::Follow(_) | Change::Lock(..) => return None,
         Change::Spawn | Change::Reaped | Change::Irreversible(_) => return None,
-        Change::InheritedOffset(_) => false,
+        Change::InheritedOffset(..) => false,
         Change::Bytes(file, _) | Change::Append(file, _) => is_nameless(pid, *file),
         Change::Creation(name) | Change::Directory(name) | Change::Mode(name) | Change::Removal(name) => {
             is_out_of_reach(pid, name)
@@ -87,6 +87,14 @@ pub fn as_seen_by(pid: u32, name: &Name) -> PathBuf {
 pub fn descriptors_of(pid: u32) -> impl Iterator<Item = RawFd> {
     let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     links.filter_map(|link| link.file_name().to_str()?.parse().ok())
+}
+
+/// Those by which it has this file open.
+pub fn descriptors_on(pid: u32, file: &fs::Metadata) -> impl Iterator<Item = RawFd> {
+    descriptors_of(pid).filter(move |number| {
+        fs::metadata(format!("/proc/{pid}/fd/{number}"))
+            .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+    })
 }
 
 /// The flags with which a process has a file open.
