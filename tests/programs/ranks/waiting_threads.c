@@ -1,6 +1,8 @@
 /* A rank's threads that wait in a region, end there, or meet each other's sections. */
 #include "check.h"
 #include <semaphore.h>
+#include <signal.h>
+#include <sys/time.h>
 
 enum { MOST_RANKS = 4, ROUNDS = 20, POINTS = 4096 };
 
@@ -249,7 +251,63 @@ static void a_thread_that_waits_can_be_cancelled(void) {
     BARRIER();
 }
 
-MAIN(CASE(a_buffer_that_has_changed_its_lock_can_be_cleared), CASE(an_inner_mutex_passes_on_what_was_stored_during_anothers_section),
+static void *lock_briefly(void *mutex) {
+    struct timespec deadline = from_now(CLOCK_REALTIME, 10);
+    long error = pthread_mutex_timedlock(mutex, &deadline);
+    if (!error) shared->count++, unlock(mutex);
+    return (void *)error;
+}
+
+static void a_timed_lock_takes_a_free_mutex_during_anothers_section(void) {
+    set_up();
+    lock(&shared->first);
+    EQUAL(join(start(lock_briefly, &shared->first)), ETIMEDOUT);
+    OK(join(start(lock_briefly, &shared->second)));
+    unlock(&shared->first);
+    BARRIER();
+    EQUAL(shared->count, ranks);
+}
+
+static void post_a_tick(int signal) {
+    static int ticks;
+    far[ticks++] = 42;
+    OK(sem_post(&boxes[0]->has_come));
+    if (ticks < ROUNDS) OK(setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 20000}, NULL));
+}
+
+static void *do_nothing(void *unused) { return unused; }
+
+/* The size's first bit has it wait on a condition variable instead, and its second has it make a thread first. */
+static void a_handler_posts_while_its_thread_waits_for_a_mutex(void) {
+    set_up();
+    if (size & 2) join(start(do_nothing, NULL));
+    if (rank == (size & 1)) lock(&shared->first);
+    BARRIER();
+    if (rank == 0) {
+        for (int round = 0; round < ROUNDS; round++) OK(sem_wait(&boxes[0]->has_come)), EQUAL(far[round], 42);
+        if (size & 1) lock(&shared->first);
+        shared->flag = 1, OK(pthread_cond_signal(&boxes[0]->changed));
+    } else {
+        signal(SIGALRM, post_a_tick), raise(SIGALRM);
+        if (size & 1) OK(pthread_cond_wait(&boxes[0]->changed, &shared->first));
+        else lock(&shared->first);
+        CHECK(shared->flag);
+    }
+    unlock(&shared->first);
+}
+
+static void *arrive(void *barrier) { return (void *)(long)pthread_barrier_wait(barrier); }
+
+static void two_threads_meet_at_a_barrier(void) {
+    pthread_barrier_t *barrier = region("barrier", sizeof *barrier);
+    OK(pthread_barrier_init(barrier, NULL, 2));
+    pthread_t other = start(arrive, barrier);
+    arrive(barrier), join(other);
+}
+
+MAIN(CASE(a_timed_lock_takes_a_free_mutex_during_anothers_section), CASE(a_handler_posts_while_its_thread_waits_for_a_mutex),
+     CASE(two_threads_meet_at_a_barrier),
+     CASE(a_buffer_that_has_changed_its_lock_can_be_cleared), CASE(an_inner_mutex_passes_on_what_was_stored_during_anothers_section),
      CASE(two_threads_wait_for_halos_while_the_first_sends_its_own), CASE(a_thread_serves_another_rank_while_the_first_is_at_a_barrier),
      CASE(a_thread_waits_while_the_first_is_long_at_work), CASE(only_its_own_thread_unlocks_a_mutex_that_knows_its_holder),
      CASE(a_thread_may_end_with_a_robust_mutex), CASE(a_thread_that_waits_can_be_cancelled), CASE(a_wait_that_makes_way_outlasts_a_restart))

@@ -96,3 +96,20 @@ fn a_wait_that_makes_way_outlasts_a_restart() {
         );
     }
 }
+
+#[test]
+fn a_timed_lock_takes_a_free_mutex_during_anothers_section() {
+    passes_under(&MODES[..2], "a_timed_lock_takes_a_free_mutex_during_anothers_section", 2);
+}
+
+#[test]
+fn a_handler_posts_while_its_thread_waits_for_a_mutex_or_a_signal() {
+    for way in 0..4 {
+        passes_under(&MODES[..3], &format!("a_handler_posts_while_its_thread_waits_for_a_mutex {way}"), 2);
+    }
+}
+
+#[test]
+fn two_arrivals_that_wait_for_each_other_are_a_deadlock() {
+    is_stopped("two_threads_meet_at_a_barrier", "deadlock");
+}

@@ -121,7 +121,9 @@ fn see_through(mut turn: Turn) -> Outcome {
             pause::take_chance();
             // The thread that ends the rank gives up the call that it finds. A later one would never be answered.
             let advanced = with_driver(|it| {
-                (!turns::must_stand_aside()).then(|| (it.advance(&mut turn), it.is_blocked()))
+                let progress = (!turns::must_stand_aside()).then(|| it.advance(&mut turn))?;
+                // A second arrival must sleep with no deadline, or it would pass for a thread that may yet end the first.
+                Some((progress, it.is_blocked() && !it.is_second_arrival(&turn)))
             });
             turns::stand_aside();
             let Some((progress, is_blocked)) = advanced else { continue };

@@ -23,7 +23,11 @@ pub(super) fn test_for_threads() -> fn() -> bool {
 pub fn may_be_several() -> bool {
     // SAFETY: it is null, or a byte of libc's that lasts.
     let has_had_threads = || unsafe { IS_SINGLE.load(SeqCst).as_ref() }.is_none_or(|it| it.load(SeqCst) == 0);
-    are_several() || IS_RANK.load(SeqCst) && has_had_threads()
+    are_several() || is_rank() && has_had_threads()
+}
+
+pub(super) fn is_rank() -> bool {
+    IS_RANK.load(SeqCst)
 }
 
 /// Counts one more, and gives its number, from 1.

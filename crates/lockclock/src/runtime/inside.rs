@@ -44,6 +44,11 @@ pub fn inside() -> bool {
     INSIDE.get()
 }
 
+/// Differs between any two living threads.
+pub(super) fn thread_tag() -> usize {
+    INSIDE.with(|it| it.as_ptr().addr())
+}
+
 /// Runs `work` [`inside`] the runtime: the program's signal handlers wait until it ends, and `errno` is kept.
 ///
 /// If `work` holds a lock that the runtime needs too, such as its allocator's, it must not fault.

@@ -194,7 +194,7 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
             with_turn(me, deadline, || make(call, deadline).inspect(|_| note_lock(me, lock)))
         }
         Call::Lock(lock) if is_guest() => await_lock(me, lock, deadline, make),
-        Call::Lock(lock) => with_turn(me, deadline, || await_lock(me, lock, deadline, make)),
+        Call::Lock(lock) => lock_in_turn(me, lock, deadline, make),
         Call::Publish | Call::Show if is_guest() => make(call, deadline),
         Call::Publish | Call::Show => with_turn(me, deadline, || make(call, deadline)),
         Call::Ask(Question::Barrier(_)) => {
@@ -370,6 +370,19 @@ fn try_at_once(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) -
         }
         Deadline::after(POLL).sleep();
     }
+}
+
+/// If the deadline comes before the turn, a free lock is still taken as a guest, where there may be any.
+fn lock_in_turn(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) -> Outcome {
+    let mut has_asked = false;
+    let outcome = with_turn(me, deadline, || {
+        has_asked = true;
+        await_lock(me, lock, deadline, make)
+    });
+    if has_asked || runtime().welcome.job.outlives_workers() || with_driver(|it| it.worker().holds(lock)) {
+        return outcome;
+    }
+    enter(me, lock, || make(Call::Lock(lock), deadline)).filter(Result::is_ok).unwrap_or(outcome)
 }
 
 /// While another thread holds a lock, this one waits for its own in slices.

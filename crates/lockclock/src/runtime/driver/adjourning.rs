@@ -1,8 +1,9 @@
 //! The calls that are set aside while a thread's [handler](crate::runtime::handlers) makes its own, or another thread of its rank does.
 
 use super::{Current, Driver, Turn, or_abort};
-use crate::runtime::inside::BENEATH_HANDLER;
-use lockclock_protocol::call::Call;
+use crate::runtime::census;
+use crate::runtime::inside::{BENEATH_HANDLER, thread_tag};
+use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::worker::Adjourned;
 use lockclock_sys::channel::{Hints, State};
 use lockclock_sys::futex::Deadline;
@@ -97,6 +98,18 @@ impl Driver {
     pub(super) fn may_adjourn_for(&self, call: &Call) -> bool {
         let is_handler = BENEATH_HANDLER.get() > 0 && self.current.as_ref().is_some_and(|it| it.is_programs);
         let is_open = self.current.as_ref().is_some_and(|it| it.is_open);
-        (is_handler || is_open || self.is_between_others) && self.admits(call)
+        (is_handler || self.is_ranks_handler(call) || is_open || self.is_between_others) && self.admits(call)
+    }
+
+    /// Whether the caller has interrupted its own thread's call, and that takes no interrupts. A mere fault is served beside the wait.
+    fn is_ranks_handler(&self, call: &Call) -> bool {
+        let is_own = |it: &Current| it.thread == thread_tag() && !it.is_programs && !it.is_barrier;
+        census::is_rank() && self.current.as_ref().is_some_and(is_own) && !matches!(call, Call::Touch { .. })
+    }
+
+    /// Whether this is an arrival that cannot begin before the barrier in progress is over.
+    pub fn is_second_arrival(&self, turn: &Turn) -> bool {
+        matches!(turn, Turn::Waiting(Call::Ask(Question::Barrier(_)), _))
+            && self.current.as_ref().is_some_and(|it| it.is_barrier)
     }
 }

@@ -3,7 +3,8 @@
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
 //! for that, and made again by its owner. A thread's other waits are [adjourned](adjourning). A rank's fault is served beside a wait for
-//! a lock or a signal. For a rank's other threads, a sleep makes way and a barrier is adjourned. Any other wait must end by itself.
+//! a lock or a signal, and its handler's other calls adjourn that. For a rank's other threads, a sleep makes way and a barrier is adjourned.
+//! Any other wait must end by itself.
 
 mod adjourning;
 mod mailbox;
@@ -76,6 +77,8 @@ struct Current {
     number: u64,
     /// Its owner is the thread that takes the worker's interrupts.
     is_programs: bool,
+    /// Its owner's [tag](inside::thread_tag).
+    thread: usize,
     deadline: Option<Deadline>,
     /// Its thread has been blocked in it for a while.
     is_long: bool,
@@ -323,6 +326,7 @@ impl Driver {
                 }
                 // That may have asked for the call to be adjourned.
                 Turn::Waiting(..) if self.worker.has_requests() => continue,
+                Turn::Waiting(..) if self.is_second_arrival(turn) => {}
                 Turn::Waiting(..) => self.wait_behind(),
                 Turn::Begun(number) if self.is_due(number) && self.take_up(number) => continue,
                 // A call is not over while the node lacks part of it: nobody would send the rest.
@@ -471,6 +475,7 @@ impl Driver {
         self.current = Some(Current {
             number: self.begun,
             is_programs: inside::IS_INTERRUPTIBLE.get(),
+            thread: inside::thread_tag(),
             deadline,
             is_long: false,
             site,
