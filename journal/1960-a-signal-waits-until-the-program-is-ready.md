@@ -15,15 +15,12 @@ The danger is a count that the program never reaches again. So steps within hand
 
 **A wrong first guess** was that the worker could always keep the signal. One that the program ignores at first, as under `nohup`, never reaches it. The warden keeps that one.
 
-## What no rule decides
+**Counting alone was a second wrong guess.** A test of it broke it in three ways, and the rule is narrower now:
 
-With `--data`, a checkpoint that has a program's answer to Ctrl-C must not replace the one before, or every `--resume` only finishes that answer. So checkpoints are put off for a guessed time. A handler that sets a flag for
-"end after this step" cannot be told from one that sets a flag for "open the log again", and a step may take any time. These were argued in its place.
-
-| Option | Verdict |
+| What went wrong | Now |
 |---|---|
-| Exempt the last checkpoint | Lost. Ctrl-C and then `kill`, because the tidying is slow, would lose all the work, where today at most an hour more is done again |
-| Put them off until as much work has followed the signal as came before it | Lost. A SIGHUP on the second day would stop checkpoints for two days |
-| Keep the earlier one beside the later, and resume from it if the program fails | Lost. Whether a failure answers the signal is the same guess, and a wrong one costs days. The undo log would grow without end, and any child or changed input since would refuse that resume |
+| A block that depended on the time never came again, and SIGTERM waited for ever | Only a block that still stood counts. A new signal waits only while it would be fatal, and for at most 10 s more than twice the lost time |
+| A signal that had been ignored waited for the step that made it fatal | The log says which signals a worker has outlived. One that it had ignored is dropped |
+| A step that was not counted left a handled signal fatal | One that has been outlived never kills: it waits for a handler |
 
-So the guess stays, and its case is open. It is now made only for a signal that has reached a program which does not ignore it, and never for one that follows SIGTERM.
+In one run of about 25, a rank installed its handler, had SIGUSR1 directly and was killed, all between two looks of its warden. The replay killed it. So SIGUSR1 and SIGUSR2 count as outlived without a record.

@@ -123,6 +123,16 @@ fn a_nestable_lock_that_was_held_at_the_checkpoint_still_keeps_ranks_out() {
 }
 
 #[test]
+fn signals_cost_threads_no_byte_of_mains_streams() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/threads/signalled_streams.c", &[]);
+    let job = sandbox.run(&format!(
+        "run --on-failure restart --failure-timeout 1h {NO_CHECKPOINTS} -- ./signalled_streams"
+    ));
+    assert_eq!(job.success(), "0 ends, 4000 whole rows\n");
+}
+
+#[test]
 fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
     let sandbox = Sandbox::new();
     let job = start_unwary(&sandbox, CHECKPOINTS, "150");
@@ -477,6 +487,24 @@ fn so_does_a_file_that_is_open_under_a_removed_name_though_it_has_another() {
     let finished = start_tethered(&Sandbox::new(), CHECKPOINTS, "linked").0.finish();
     assert!(finished.stderr.contains("/one (deleted) open"), "{finished:?}");
     assert_eq!(finished.success(), "begun\ndone\n");
+}
+
+#[test]
+fn a_job_goes_back_however_few_descriptors_it_has_to_spare() {
+    for spare in 3..=6 {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/crowded.c", &[]);
+        let run = format!("./lockclock run --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+        let job = sandbox.shell(&format!("ulimit -n 256; exec {run} -- ./crowded {spare}"));
+        job.eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+        let status = || await_status(&sandbox, "main to run", |_| true);
+        let checkpoints = || status()["restart"]["checkpoints"].as_u64().unwrap_or(0);
+        let (before, is_put_off) = (checkpoints(), || spare < 6 && job.stderr().contains("put off"));
+        job.eventually("a checkpoint", || (is_put_off() || checkpoints() > before + 1).then_some(()));
+        kill_mains_machine(&status());
+        fs::write(sandbox.path("go"), "").unwrap();
+        assert_eq!(job.finish().success(), "done\n", "{spare}");
+    }
 }
 
 #[test]

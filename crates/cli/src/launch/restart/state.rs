@@ -71,7 +71,6 @@ pub struct State {
     pub has_been_spare: bool,
     /// Why it has asked the job to go on without it, until the next incarnation.
     pub disk_error: Option<String>,
-    has_data: bool,
 }
 
 impl State {
@@ -96,14 +95,6 @@ impl State {
         };
         if is_cause(self.signalled, true) || is_cause(self.asked_to_stop, false) {
             return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
-        }
-        self.check_answering()
-    }
-
-    /// Fails if a checkpoint on disk from before a Ctrl-C or a hangup is worth more than one from now.
-    pub fn check_answering(&self) -> Result<(), Failure> {
-        if self.has_data && self.can_go_back() && crate::launch::signals::may_be_ending() {
-            return Err(Failure::Obstacle(restart::MAY_BE_ENDING.into()));
         }
         Ok(())
     }
@@ -140,7 +131,6 @@ impl Warden {
             has_lost_srun: false,
             has_been_spare: false,
             disk_error: None,
-            has_data: folder.is_some(),
         });
         let changed = Condvar::new();
         Self {
@@ -482,27 +472,33 @@ impl Driver for Term {
 
     fn commit(&self) -> Result<Result<(), String>, Over> {
         let _journal = self.lock_journal();
-        let (heritage, checkpoint, mut void) = self.change(|state| {
+        let (heritage, checkpoint, mut void, needed) = self.change(|state| {
             let earlier = state.heritage.as_ref().map(|it| it.undo.stashes()).unwrap_or_default();
             let heritage = state.commit();
-            let void = &earlier - &heritage.undo.stashes();
-            (self.warden.folder.as_ref().map(|_| heritage.clone()), heritage.manifest.resumes_from(), void)
+            let needed = heritage.undo.stashes();
+            let void = &earlier - &needed;
+            (
+                self.warden.folder.as_ref().map(|_| heritage.clone()),
+                heritage.manifest.resumes_from(),
+                void,
+                needed,
+            )
         })?;
         let keep = |heritage| self.write(|folder| folder.keep_heritage(&self.incarnation, &heritage));
         Ok(heritage.map_or(Ok(()), keep).inspect(|()| {
             let mut own = self.warden.stashes.lock().expect("a panic aborts");
-            void.extend(own.extract_if(.., |it| it.0 < checkpoint).map(|it| it.1));
+            void.extend(own.extract_if(.., |it| it.0 < checkpoint && !needed.contains(&it.1)).map(|it| it.1));
             self.warden.lock().void_stashes.append(&mut void);
         }))
     }
 
     fn keep(&self, entry: Entry) -> Result<(), String> {
         let _journal = matches!(entry, Entry::Heritage(_)).then(|| self.lock_journal());
-        let keepers =
-            self.warden.folder.as_ref().filter(|_| matches!(entry, Entry::Shown(_))).map(|folder| {
-                let is_last = self.warden.lock().logic.agreement.ending().is_some();
-                folder.search().keepers(&self.warden.setting, is_last)
-            });
+        let shown = if let Entry::Shown(bytes) = entry { Some(bytes) } else { None };
+        let keepers = self.warden.folder.as_ref().zip(shown).map(|(folder, shown)| {
+            let is_last = self.warden.lock().logic.agreement.ending().is_some();
+            folder.search().keepers(&self.warden.setting, shown, is_last)
+        });
         self.write(|folder| match entry {
             Entry::Share(id, share) => folder.keep_share(&self.incarnation, id, share),
             Entry::Heritage(heritage) => folder.keep_heritage(&self.incarnation, heritage),

@@ -224,8 +224,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
             FromWorker::Board(address) => {
-                let steps = super::user_signals::greet(term, id, pid, address)?;
-                warden::send(socket, &encode(&ToWorker::Steps(steps))).map_err(|_| Over)?
+                let (steps, deadline) = super::user_signals::greet(term, id, pid, address)?;
+                warden::send(socket, &encode(&ToWorker::Steps(steps, deadline))).map_err(|_| Over)?
             }
             FromWorker::ChildFailed(suspicion, time) => {
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
@@ -303,7 +303,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let showing = inquiries::note_stake(term, stake)?;
                 warden::send(socket, &encode(&ToWorker::Show(showing))).map_err(|_| Over)?
             }
-            FromWorker::Flush => record(term, Recorder::flush_readings).and_then(|_| grant())?,
+            FromWorker::Flush => {
+                // Whoever reads what it prints may go on to signal it too.
+                super::user_signals::read_boards(term)?;
+                record(term, Recorder::flush_readings).and_then(|_| grant())?
+            }
             FromWorker::KnowsId(id) => {
                 record_id(term, Record::KnowsId(id), |known| known != id).and_then(|()| go())?
             }
