@@ -12,7 +12,7 @@ The last column matters only under [`restart`](RESTART.md), and holds for ranks 
 ";
 
 const PARTS: [&str; 4] = [
-    "Supported\n\nThe runtime makes these act as in one process, within [the limits](LIMITS.md).",
+    "Supported\n\nThe runtime makes these act as in one process, within [the limits](LIMITS.md), or [stops the job](THREADS.md#what-does-not-run) where it cannot, as at `membarrier` and at a `chroot` beside threads.",
     "Harmless\n\nThe kernel makes these in the calling thread's own process, on its machine. If a rare one cannot reach a buffer in shared memory, the job stops and says so.",
     "Refused with `ENOSYS`\n\nThese fail as on an older kernel, and so does every call that this page does not name.",
     "Refused with a stop\n\nThese stop the job with status 70 and the reason, before they are made.",
