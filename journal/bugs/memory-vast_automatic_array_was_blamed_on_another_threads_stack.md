@@ -1,7 +1,7 @@
-# An automatic array of over 16 GB was blamed on another thread's stack
+# An automatic array of over 16 GB stopped the job
 
 - **Found by** an independent test of Fortran programs.
-- **Showed as** a stop with the wrong reason.
-- **Cause.** `main` has 16 GB for its stack, and the frame jumped beyond them.
-- **Fix.** The job still stops, and names the overflow.
-- **Test.** `a_frame_that_reaches_beyond_the_whole_stack_is_named_as_an_overflow` in `tests/tests/threads/memory.rs`.
+- **Showed as** a stop that blamed another thread's stack.
+- **Cause.** `main` had 16 GB for its stack, and the frame jumped beyond them.
+- **Fix.** Its stack may be as large as `--memory`, up to 1 TB. A frame beyond that is named as an overflow.
+- **Test.** `mains_frames_may_fill_the_jobs_memory_and_larger_ones_are_named_as_an_overflow` in `tests/tests/threads/memory.rs`.

@@ -263,14 +263,15 @@ fn sections_all_over_a_table_do_not_use_up_the_kernels_mappings() {
 }
 
 #[test]
-fn a_frame_that_reaches_beyond_the_whole_stack_is_named_as_an_overflow() {
+fn mains_frames_may_fill_the_jobs_memory_and_larger_ones_are_named_as_an_overflow() {
     if lockclock_tests::installed(&["gfortran"]) {
         let flags = ["-Ofast", "-fno-stack-clash-protection", "-fopenmp"];
         let Program { sandbox, .. } = Program::with_flags("memory/vast_frame.f90", &flags);
         let run = |size| {
             sandbox.shell(&format!("ulimit -s unlimited; ./lockclock run -- ./vast_frame {size}")).finish()
         };
-        assert_eq!(run(12).success(), "RIGHT sum\n");
-        assert!(run(20).failure().contains("stack overflow"));
+        assert_eq!(run(20).success(), "RIGHT sum\n");
+        assert!(run(100).failure().contains("no more than --memory"));
+        assert!(run(2000).failure().contains("stack overflow"));
     }
 }

@@ -37,7 +37,7 @@ pub const VAST: Range<usize> = 2 * TB..18 * TB;
 const ARENAS: Range<usize> = stack_area(1);
 const ARENA_BYTES: usize = GB;
 /// `main`'s arena is the first, and larger.
-const MAIN_ARENAS: usize = 16;
+const MAIN_ARENAS: usize = 1040;
 /// The most threads that can be alive at once.
 pub const THREAD_ARENAS: usize = (ARENAS.end - ARENAS.start) / ARENA_BYTES - MAIN_ARENAS;
 /// The part at the top of an arena that is libc's.

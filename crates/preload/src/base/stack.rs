@@ -23,6 +23,8 @@ const MAX_LENDERS: usize = 20;
 const FRAME_SLACK: usize = 2 * PAGE_SIZE;
 /// How much of `main`'s stack stays private until it creates a thread.
 const MAINS_PRIVATE_BYTES: usize = 15 << 20;
+/// Frames cost only what is used of them, so they may be this large however small `--memory` is.
+const MAINS_LEAST_ROOM: usize = 16 << 30;
 
 /// A stack that has used no more is left to its arena's next thread, since a discard waits twice for every node.
 const KEPT_BYTES: usize = 1 << 20;
@@ -54,8 +56,18 @@ pub fn extra_bytes() -> usize {
 
 /// How deep `main`'s frames may go now.
 pub fn mains_limit() -> usize {
-    let limit = getrlimit(Resource::Stack).current.map_or(usize::MAX, |bytes| bytes as usize);
-    limit.min(layout::Site::Main.stack_area().len().saturating_sub(extra_bytes()))
+    getrlimit(Resource::Stack).current.map_or(usize::MAX, |bytes| bytes as usize).min(mains_room())
+}
+
+/// How deep they may go with no limit on the stack.
+fn mains_room() -> usize {
+    let memory = runtime::welcome().job.memory as usize;
+    memory.clamp(MAINS_LEAST_ROOM, layout::Site::Main.stack_area().len()).saturating_sub(extra_bytes())
+}
+
+/// Whether `main` has overflowed its stack here only for want of that room.
+pub fn is_beyond_mains_room(address: usize) -> bool {
+    me() == MAIN && !is_own(address) && mains_limit() == mains_room()
 }
 
 /// Serves a fault below `main`'s stack, if the program has raised its limit since it began.

@@ -108,6 +108,9 @@ fn explain_fault(address: usize, stack_pointer: usize) {
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
         )),
+        Some(Arena::Stack) if stack::is_beyond_mains_room(address) => stop(format_args!(
+            "had a stack overflow: its stack holds no more than --memory, and at most 1 TB; raise that, or make large arrays allocatable"
+        )),
         Some(Arena::Stack) => crate::openmp::explain_overflow(),
         None if runtime::is_shared(address) && in_program() => stop(format_args!(
             "jumped to {address:#x}, in memory that threads share, where no code can run. If that is code which a just-in-time \
