@@ -18,6 +18,7 @@ mod replayed_signals;
 mod reports;
 mod slurm;
 mod ssh;
+mod standard_files;
 mod support;
 mod surroundings;
 mod trace;

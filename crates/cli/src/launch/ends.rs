@@ -93,17 +93,21 @@ pub struct InputFile {
     path: PathBuf,
     pub length: u64,
     modified: SystemTime,
+    /// How much of it the shell had read.
+    pub start: u64,
 }
 
 impl InputFile {
-    /// This process's, unless the shell has read some of it already.
     fn own() -> Option<Self> {
         const OWN: &str = "/proc/self/fd/0";
-        let status = fs::metadata(OWN).ok()?;
-        if !status.is_file() || rustix::fs::tell(io::stdin()) != Ok(0) {
-            return None;
-        }
-        Some(Self { path: fs::read_link(OWN).ok()?, length: status.len(), modified: status.modified().ok()? })
+        let status = fs::metadata(OWN).ok().filter(|it| it.is_file())?;
+        let start = rustix::fs::tell(io::stdin()).ok()?;
+        Some(Self {
+            path: fs::read_link(OWN).ok()?,
+            length: status.len(),
+            modified: status.modified().ok()?,
+            start,
+        })
     }
 
     /// Tells it from other files by its length and time, under whatever name.

@@ -86,9 +86,10 @@ pub enum Appetite {
 #[derive(Clone, Copy)]
 enum Place {
     Untouched,
-    /// A file, from this offset on. So many bytes have been given out.
+    /// A file whose offset was at `start`. So many bytes have been given out, from the `first` on.
     File {
         start: u64,
+        first: u64,
         given: u64,
     },
     /// So many bytes have been given out, and are still in the pipe or socket.
@@ -110,6 +111,11 @@ fn progress() -> MutexGuard<'static, Progress> {
     PROGRESS.lock().expect("a panic aborts")
 }
 
+/// Has a file given out from its first byte, since the program may seek there. What lies before `start` counts as read.
+pub fn give_whole_file(start: u64) {
+    *progress() = Progress { place: Place::File { start, first: 0, given: 0 }, used: start };
+}
+
 /// Notes how many bytes the program has read in all.
 pub fn note_used(bytes: u64) {
     progress().used = bytes;
@@ -121,8 +127,12 @@ pub fn leave_rest() -> io::Result<()> {
     let progress = progress();
     let outcome = match progress.place {
         // A script that runs the job in the background may have read on meanwhile.
-        Place::File { start, .. } if progress.used == 0 || tell(io::stdin()) != Ok(start) => Ok(()),
-        Place::File { start, .. } => seek(io::stdin(), SeekFrom::Start(start + progress.used)).map(drop),
+        Place::File { start, first, .. }
+            if first + progress.used == start || tell(io::stdin()) != Ok(start) =>
+        {
+            Ok(())
+        }
+        Place::File { first, .. } => seek(io::stdin(), SeekFrom::Start(first + progress.used)).map(drop),
         Place::Peeked(given) => discard(given.min(progress.used)),
         Place::Untouched | Place::Taken => Ok(()),
     };
@@ -156,13 +166,13 @@ fn read_piece(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
     let kind = FileType::from_raw_mode(fstat(io::stdin())?.st_mode);
     let mut place = progress().place;
     if let (Place::Untouched, FileType::RegularFile, Ok(start)) = (place, kind, tell(io::stdin())) {
-        place = Place::File { start, given: 0 };
+        place = Place::File { start, first: start, given: 0 };
         progress().place = place;
     }
     let (count, place) = match place {
-        Place::File { start, given } => {
-            let count = patiently(|| rustix::io::pread(io::stdin(), &mut *buffer, start + given))?;
-            (count, Place::File { start, given: given + count as u64 })
+        Place::File { start, first, given } => {
+            let count = patiently(|| rustix::io::pread(io::stdin(), &mut *buffer, first + given))?;
+            (count, Place::File { start, first, given: given + count as u64 })
         }
         Place::Untouched if appetite == Appetite::Sparing && has_producer() => {
             let count = if kind.is_fifo() {

@@ -181,6 +181,7 @@ impl<'a> Head<'a> {
         // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         input::read(
+            setting.ends.input.as_ref(),
             if resumes { Appetite::Eager } else { Appetite::Sparing },
             setting.data.is_some(),
             move |offset, bytes, rest| tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest)),

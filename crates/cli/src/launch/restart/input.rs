@@ -31,7 +31,15 @@ const IS_LOST: &str = "the rest of standard input was lost with the first machin
 ///
 /// If the job `adjourns` at SIGTERM, that may have reached the input's producers first. What they then write, as a `sort`
 /// does whose own input has ended, is as false as their end. So all that comes from a pipe or socket is [`delayed`].
-pub fn read(appetite: Appetite, adjourns: bool, take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
+pub fn read(
+    file: Option<&InputFile>,
+    appetite: Appetite,
+    adjourns: bool,
+    take: impl Fn(usize, &[u8], Rest) + Send + 'static,
+) {
+    if let Some(file) = file {
+        stdin::give_whole_file(file.start);
+    }
     if stdin::is_write_only() {
         take(0, &[], Rest::Nothing)
     } else if adjourns && stdin::has_producer() {
@@ -95,10 +103,13 @@ pub fn note_source(warden: &Warden) {
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
     note_source(warden);
-    let warden = warden.clone();
-    read(Appetite::Eager, warden.folder.is_some(), move |offset, bytes, rest| {
-        warden.with(|state| state.logic.input.add(offset, bytes, rest))
-    });
+    let keeper = warden.clone();
+    read(
+        warden.setting.ends.input.as_ref(),
+        Appetite::Eager,
+        warden.folder.is_some(),
+        move |offset, bytes, rest| keeper.with(|state| state.logic.input.add(offset, bytes, rest)),
+    );
 }
 
 /// Sends all that this member has, or comes to have, to every other.
@@ -125,7 +136,7 @@ pub fn spread(term: &Term) -> Result<(), Over> {
     }
 }
 
-/// What `main` is to read, from `position` on.
+/// What `main` is to read. A pipe begins at `position`, and in a file a revived `main` finds its own place.
 pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
     let is_jobs = term.warden.streams == Streams::Heads || term.incarnation.founder == term.warden.me;
     if is_jobs && term.warden.setting.ends.is_write_only {
@@ -133,7 +144,7 @@ pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
     }
     let Some(input) = file_of_job(term) else { return Ok(pipe(term, position)?.into()) };
     let mut file = input.open().map_or_else(|| copy(term), Ok)?;
-    file.seek(SeekFrom::Start(position as u64))?;
+    file.seek(SeekFrom::Start(input.start))?;
     let shared = file.try_clone()?;
     // If the incarnation is over, nobody will ask.
     let _ = term.with(|state| state.run.workers.feed.file = Some(shared));

@@ -5,6 +5,7 @@ use super::file_locks::Locks;
 use super::proofs::{KnownCopies, Proof};
 use super::removed::Removed;
 use super::spooled::Spooled;
+use super::standard_files;
 use crate::base::context::{MAIN, is_rank};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -83,6 +84,12 @@ fn share_offset(one: RawFd, other: RawFd) -> bool {
     seek(borrow(one), SeekFrom::Start(offset)).is_ok() && is_shared
 }
 
+/// Whether a descriptor of the file that is the job's input stands for that input.
+fn is_input(number: RawFd) -> bool {
+    let is_same = |kept| kept == number || !is_mappings(number) && share_offset(kept, number);
+    number == libc::STDIN_FILENO || standard_files::input().is_some_and(is_same)
+}
+
 /// For an epoll set or a socket that can be made again, among the process's `files`.
 fn of_event_loop(number: RawFd, name: &str, status: &Stat, files: &[(RawFd, Stat)]) -> Option<Source> {
     let is_set = name == "anon_inode:[eventpoll]";
@@ -103,6 +110,7 @@ impl Descriptors {
     pub fn capture(own: &[RawFd]) -> Result<Self, String> {
         untouched::take_back();
         let (files, inherited, mut kept) = (open_files(), inherited::streams(), Vec::new());
+        let (mut first_input, mut last_spool) = (None, None);
         for (index, &(number, status)) in files.iter().enumerate().filter(|(_, file)| !own.contains(&file.0))
         {
             let path =
@@ -118,17 +126,22 @@ impl Descriptors {
             let source = match (kind, inherited.iter().find(|it| it.1 == identity(&status))) {
                 _ if name.starts_with(NODES_FILES) || name == "anon_inode:[userfaultfd]" => continue,
                 (_, Some(&(original, _))) if original == number && number > libc::STDERR_FILENO => continue,
-                (FileType::RegularFile, Some((0, _))) if number == 0 => {
-                    Source::Input(tell(borrow(number)).unwrap_or(0))
+                (FileType::RegularFile, Some((0, _))) if is_input(number) => {
+                    match *first_input.get_or_insert(number) {
+                        first if first == number => Source::Input(tell(borrow(number)).unwrap_or(0)),
+                        first => Source::SameAs(first),
+                    }
                 }
                 (FileType::RegularFile, _) if twin == Some(0) => Source::SameAs(0),
-                (FileType::RegularFile, Some((1, _))) if status.st_nlink == 0 => match twin {
-                    None if lockclock::runtime::welcome().worker == MAIN => Source::Spool(
-                        Spooled::capture(borrow(number))
-                            .map_err(|error| format!("cannot read its output ({error})"))?,
-                    ),
-                    _ => Source::Inherited(libc::STDOUT_FILENO, OFlags::empty()),
-                },
+                (FileType::RegularFile, Some((1, _))) if status.st_nlink == 0 => {
+                    match last_spool.replace(number) {
+                        None if lockclock::runtime::welcome().worker == MAIN => Source::Spool(
+                            Spooled::capture(borrow(number))
+                                .map_err(|error| format!("cannot read its output ({error})"))?,
+                        ),
+                        _ => Source::Inherited(libc::STDOUT_FILENO, OFlags::empty()),
+                    }
+                }
                 (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
                     Source::Inherited(original, fcntl_getfl(borrow(number)).unwrap_or(OFlags::empty()))
                 }

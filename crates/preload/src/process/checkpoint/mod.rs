@@ -50,6 +50,9 @@ pub fn greet() {
     }
     inodes::learn(CONTROL.load(Relaxed));
     inherited::note();
+    if let Err(error) = standard_files::keep() {
+        runtime::fatal(format_args!("cannot keep the job's input and output open: {error}"));
+    }
     crate::restart::untouched::start();
     inherited::note_command(command);
     crate::restart::effects::HIDES.set(hides);
@@ -266,5 +269,6 @@ mod registrations;
 mod removed;
 pub mod script;
 pub mod spooled;
+mod standard_files;
 mod surroundings;
 pub mod threads;

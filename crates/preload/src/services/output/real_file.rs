@@ -3,6 +3,7 @@
 
 use super::{inodes, jobs_inodes};
 use crate::base::context::{Flag, MAIN};
+use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote;
 use libc::c_int;
@@ -61,6 +62,20 @@ pub fn before(call: SystemCall) {
         }
         _ => {}
     }
+    if call.number == SYS_ftruncate
+        && runtime::on_private_stack(move || remote::try_ask(MAIN, cuts_a_log, offset as i64)) == Some(true)
+    {
+        stop(format_args!(
+            "shortened its standard output, which is a file that is appended to; redirect it by > and not by >>"
+        ));
+    }
+}
+
+/// Others may have appended to such a file, so the spool's lengths are not its own.
+fn cuts_a_log(length: i64) -> bool {
+    has_spool()
+        && fcntl_getfl(stdout()).is_ok_and(|it| it.contains(OFlags::APPEND))
+        && fstat(stdout()).is_ok_and(|it| (0..it.st_size).contains(&length))
 }
 
 /// Has the spool's reader keep what the program may come back to.
