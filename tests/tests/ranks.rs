@@ -4,6 +4,8 @@
 mod beside_sections;
 #[path = "ranks/hand_overs.rs"]
 mod hand_overs;
+#[path = "ranks/late_grants.rs"]
+mod late_grants;
 #[path = "ranks/loaded_later.rs"]
 mod loaded_later;
 #[path = "ranks/many_locks.rs"]

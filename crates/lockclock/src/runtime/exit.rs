@@ -103,7 +103,11 @@ static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn last_handler(_: *mut c_void, status: c_int) {
         if status & 0xFF == 0 {
             hand_in();
-            if is_worker() && (ON_END.get().is_none() && is_in_call() || barred::is_due()) {
+            if is_worker()
+                && (ON_END.get().is_none() && is_in_call()
+                    || barred::is_due()
+                    || turns::unentered_section().is_some())
+            {
                 part(status);
             }
         }
@@ -144,6 +148,12 @@ pub(crate) fn before_exec() {
             "a rank called exec while it held a lock, and part of its section had been saved; unlock before the exec"
         ));
     }
+    if is_worker() && turns::unentered_section().is_some() && with_driver(|it| it.has_private_stores()) {
+        fatal(format_args!(
+            "a signal's handler wrote to a region and called exec as its rank was granted a mutex, so those writes would be \
+             discarded; let the handler set a flag"
+        ));
+    }
 }
 
 /// A barrier cannot be left, but has handed in all earlier writes. Those of a handler since then would be lost, unless it may make a call.
@@ -182,8 +192,13 @@ pub fn part(status: c_int) {
         (Some(end), _) => end(status & 0xFF, false),
         _ if is_in_call() && status & 0xFF != 0 => {}
         _ if is_in_call() && !end_waits() => part_at_barrier(),
+        (_, farewell) if status & 0xFF == 0 => {
+            if let Some(lock) = turns::unentered_section() {
+                calls::make_from(None, Call::UnlockOwn(lock), None).expect("it is held");
+            }
+            farewell.map_or_else(|| leave(0), |farewell| farewell(0));
+        }
         (_, Some(farewell)) => farewell(status & 0xFF),
-        _ if status & 0xFF == 0 => leave(0),
         _ => {}
     }
     HAS_PARTED.set(is_worker() && ON_END.get().is_none());

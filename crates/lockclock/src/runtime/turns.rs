@@ -97,6 +97,8 @@ thread_local! {
     static NUMBER: Cell<u32> = const { Cell::new(0) };
     /// Whether it is in a call that has taken the turn. A signal's handler then leaves it to that call to give it up.
     static NEEDS_TURN: Cell<bool> = const { Cell::new(false) };
+    /// The lock with which its call is to return. The worker may be granted that long before, as while a handler runs.
+    static AWAITED: Cell<Option<LockId>> = const { Cell::new(None) };
 }
 
 /// The calling thread's number, from 1, if this worker is a rank.
@@ -182,6 +184,27 @@ pub(super) fn in_turn(call: Call, deadline: Option<Deadline>, make: Maker) -> Ou
     if matches!(call, Call::Lock(_) | Call::TryLock(_)) {
         stay_out_if_closed(me);
     }
+    let awaited = match call {
+        Call::Lock(lock) | Call::TryLock(lock) if !is_own(lock) => lock,
+        Call::Wait { lock, .. } if is_own(lock) => lock,
+        _ => return make_in_turn(me, call, deadline, make),
+    };
+    // A handler may have jumped out of an earlier call for the same.
+    let interrupted = AWAITED.replace(Some(awaited)).filter(|&it| it != awaited);
+    let outcome = make_in_turn(me, call, deadline, make);
+    AWAITED.set(interrupted);
+    outcome
+}
+
+/// The lock that has been granted to the call beneath a signal's handler. The handler's stores are bound to it, though the program is
+/// in no section of that.
+pub(super) fn unentered_section() -> Option<LockId> {
+    let (lock, me) = (AWAITED.get()?, NUMBER.get());
+    let is_alone = !is_another_threads_turn() && holders(|it| it.locks.iter().all(|&it| it == (lock, me)));
+    (is_alone && with_driver(|it| it.worker().held().eq([lock]))).then_some(lock)
+}
+
+fn make_in_turn(me: u32, call: Call, deadline: Option<Deadline>, make: Maker) -> Outcome {
     let is_guest = || TURN.load(SeqCst) != me && holds_any(me);
     match call {
         Call::TryLock(lock) if is_another_threads_turn() && with_driver(|it| it.worker().holds(lock)) => {
@@ -254,10 +277,12 @@ pub(super) fn note_store() {
 /// For a thread that holds no lock, and is about to end the rank well. Its stores may be in the sections that other threads have open,
 /// and would be discarded with those. So it waits until each has been saved once.
 pub(super) fn await_open_sections() {
-    if enrol().is_none_or(holds_any) {
+    if enrol().is_none_or(holds_any) || unentered_section().is_some() {
         return;
     }
-    holders(|it| it.owed = it.locks.iter().map(|&(lock, _)| lock).collect());
+    // A thread lists its lock only once it has woken.
+    let held = with_driver(|it| it.worker().held().collect());
+    holders(|it| it.owed = held);
     let is_safe = || {
         let owed = holders(|it| it.owed.clone());
         with_driver(|it| !owed.iter().any(|&lock| it.worker().holds(lock)) || !it.has_private_stores())
