@@ -372,6 +372,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [What a lock guards](1840-what-a-lock-guards.md)
 - [A machine that cannot write its checkpoint](1860-a-machine-that-cannot-write.md)
 - [What the fixes cost, and how they were checked](1870-what-the-fixes-cost.md)
+- [Cuts that end early](1900-cuts-that-end-early.md)
 - [Fencing a late write](1980-fencing-a-late-write.md)
 - [Who has taken a name away?](1981-who-has-taken-a-name.md)
 - [Where a command leads](1982-where-a-command-leads.md)

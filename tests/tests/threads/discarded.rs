@@ -80,6 +80,26 @@ fn the_counts_of_a_sections_own_exceptions_and_pointers_do_not_cut_it() {
 }
 
 #[test]
+fn a_section_is_discarded_after_the_copy_of_a_pointer_or_a_static_and_a_line_of_output() {
+    if lockclock_tests::installed(&["c++"]) {
+        let program = Program::new("passing_changes.cpp");
+        for story in ["pointer", "static", "count"] {
+            assert_eq!(program.run(OUTLIVED, story).success(), "0 1 0\n", "{story}");
+        }
+    }
+}
+
+#[test]
+fn a_word_that_is_put_back_ends_no_cut_if_anything_may_be_left_of_it() {
+    if lockclock_tests::installed(&["c++"]) {
+        let program = Program::new("passing_changes.cpp");
+        for story in ["loaded", "changed", "posted", "stored", "kept"] {
+            is_stopped_unanswered(program.run(OUTLIVED, story));
+        }
+    }
+}
+
+#[test]
 fn one_in_which_its_thread_dies_is_run_by_the_next() {
     for kind in ["once", "dlopen"] {
         assert_eq!(registers(&format!("{kind} idles dies-within")).success(), "0 1\n", "{kind}");

@@ -12,6 +12,7 @@ use super::foresight::Caller;
 use super::word::Word;
 use super::{kept, off_shared_stack, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
+use crate::base::unused_words;
 use crate::services::settings;
 use crate::synchronisation;
 use libc::c_int;
@@ -37,7 +38,7 @@ pub fn load(word: Word) -> u128 {
     }
     spinning::note_atomic_load();
     kept::note_load();
-    let value = word.load();
+    let value = unused_words::using(word.address(), move || word.load());
     settings::follow_after_load();
     value
 }

@@ -10,7 +10,7 @@
 use super::kept::{self, Effect};
 use super::word::Word;
 use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, spinning};
-use crate::base::{cuts, single_thread};
+use crate::base::{cuts, single_thread, unused_words};
 use crate::heap;
 use crate::synchronisation::{self, insist};
 use crate::trust::strict;
@@ -62,14 +62,14 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
         insist(Call::Lock(lock));
     }
 
-    let before = word.load();
+    let before = unused_words::using(word.address(), || word.load());
     let effect = match execute() {
         false => Effect::Failed,
         true if word.load() == before => Effect::Unchanged,
         true => Effect::Changed,
     };
     if effect == Effect::Changed {
-        cuts::before_saving_word(word.address());
+        cuts::before_saving_word(lock, word.range(), before, word.load());
     }
     let is_unshown = effect == Effect::Changed && must_hold();
     if is_in_run && is_unshown {
@@ -89,6 +89,7 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
             }
             publish();
         });
+        cuts::after_saving_word();
     }
     if is_in_run {
         runs::begin_gap(site);

@@ -64,6 +64,7 @@ pub enum Place {
     ForkHandlers,
     ThreadNames,
     FutexWaiters,
+    UnusedWords,
     RenewableLoads,
     UsersOfThreadData,
     FileOffsets,

@@ -3,14 +3,16 @@
 //! Their writes may be half of a change that the section is to complete, and nothing tells such writes from others. But if they were held
 //! back until the unlock, those who use them could wait for a section that waits for them. So an atomic's change is saved at once, and an
 //! initialiser as soon as its thread may be waiting. The section is [cut](Call::Cut) first.
+//!
+//! A thread's cut ends early if it has put every word back, as after the copy of a `shared_ptr`, and no other thread has used any.
 
 use super::commons;
 use super::context::{ACTIVE, Flag, ProcessWide, Solo, in_program, me};
 use super::layout::COMMONS;
-use super::stack;
+use super::{stack, unused_words};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Question};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
@@ -29,6 +31,20 @@ const MOST_DELAYS: u32 = 16;
 /// The starts and ends of the latest blocks that this thread has allocated, and how many it has since a section last began or ended.
 static NEW_BLOCKS: [[AtomicUsize; 2]; 256] = [const { [const { AtomicUsize::new(0) }; 2] }; _];
 static ALLOCATIONS: AtomicUsize = AtomicUsize::new(0);
+
+/// A section that only changes of words have cut.
+struct Reversible {
+    section: LockId,
+    /// Each word that has not been put back, with what it held before.
+    words: Vec<(Range<usize>, u128)>,
+    /// The word that the change in progress puts back.
+    put_back: Option<usize>,
+}
+
+static REVERSIBLE: Solo<Option<Reversible>> = Solo::new();
+/// Whether that is still so. Nor has the thread synchronised in another way since, which could have handed the changes over.
+static IS_REVERSIBLE: Flag = Flag::new();
+const MOST_REVERSIBLE_WORDS: usize = 32;
 
 /// The innermost of the program's sections that the caller has begun before it took `inner`, if its death would discard that.
 pub fn section_around(inner: Option<LockId>) -> Option<LockId> {
@@ -53,6 +69,9 @@ pub fn is_in_section() -> bool {
 }
 
 fn call(call: Call) {
+    if let Call::Cut(_) = call {
+        IS_REVERSIBLE.set(false);
+    }
     runtime::call(call).expect("the lock is held, and a publication is never refused");
 }
 
@@ -71,14 +90,59 @@ pub fn note_allocation(block: Range<usize>) {
     ALLOCATIONS.store(count + 1, Relaxed);
 }
 
-/// To be called before a thread saves the change of an atomic word. A block that its section has allocated, as an exception is, could not be
+/// To be called before a thread saves the change of an atomic word, under this lock. A block that its section has allocated, as an exception is, could not be
 /// reached once that was discarded.
-pub fn before_saving_word(word: usize) {
-    let has_word = |[start, end]: &[AtomicUsize; 2]| (start.load(Relaxed)..end.load(Relaxed)).contains(&word);
-    if runtime::welcome().job.outlives(me())
-        && !NEW_BLOCKS.iter().take(ALLOCATIONS.load(Relaxed)).any(has_word)
-    {
-        before_saving();
+pub fn before_saving_word(lock: LockId, word: Range<usize>, old: u128, new: u128) {
+    let has_word =
+        |[start, end]: &[AtomicUsize; 2]| (start.load(Relaxed)..end.load(Relaxed)).contains(&word.start);
+    let is_new = || NEW_BLOCKS.iter().take(ALLOCATIONS.load(Relaxed)).any(has_word);
+    let Some(section) = section_around(None).filter(|_| !is_new()) else { return };
+    let (is_first, saves_sections_store) =
+        runtime::inspect(move |it| (it.cut_sections().next().is_none(), it.builds_on_outer(lock)));
+    let is_reversible = (is_first || IS_REVERSIBLE.get()) && !saves_sections_store;
+    call(Call::Cut(section));
+    if is_reversible {
+        if is_first {
+            REVERSIBLE.with(|it| *it = Some(Reversible { section, words: Vec::new(), put_back: None }));
+        }
+        IS_REVERSIBLE.set(note_change(word, old, new));
+    }
+}
+
+/// Tells whether the cut can still be ended.
+fn note_change(word: Range<usize>, old: u128, new: u128) -> bool {
+    let (original, count) = REVERSIBLE.with(|it| {
+        let Reversible { words, put_back, .. } = it.as_mut().expect("the first change has set it");
+        let original = words.iter().position(|it| it.0 == word).map(|index| words.swap_remove(index).1);
+        if original == Some(new) {
+            *put_back = Some(word.start);
+        } else {
+            words.push((word.clone(), original.unwrap_or(old)));
+        }
+        (original, words.len())
+    });
+    if original.is_none() {
+        unused_words::list(word.start);
+    }
+    count <= MOST_REVERSIBLE_WORDS
+}
+
+/// To be called once that change is published. Until then others could load the value before it.
+pub fn after_saving_word() {
+    let take = |it: &mut Option<Reversible>| {
+        it.as_mut().and_then(|it| Some((it.put_back.take()?, it.section, it.words.is_empty())))
+    };
+    let Some((word, section, is_last)) = IS_REVERSIBLE.get().then(|| REVERSIBLE.with(take)).flatten() else {
+        return;
+    };
+    if !unused_words::is_unused(word) {
+        IS_REVERSIBLE.set(false);
+    } else if is_last {
+        IS_REVERSIBLE.set(false);
+        call(Call::EndCut(section));
+        // The node hears of cuts only with a release.
+        commons::locked(commons::Place::UnusedWords.lock().0.0 as usize, || {});
+        call(Call::Ask(Question::HasCutSection(false)));
     }
 }
 
@@ -132,6 +196,9 @@ pub fn before(call: &Call) {
         && commons::is_programs(lock)
     {
         ALLOCATIONS.store(0, Relaxed);
+        IS_REVERSIBLE.set(false);
+    } else if let Call::Ask(_) = call {
+        IS_REVERSIBLE.set(false);
     }
     if HAS_HEIR.get()
         && let Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::Wait { lock, .. } = *call

@@ -44,5 +44,6 @@ pub mod system_call;
 pub mod system_calls;
 pub mod trampolines;
 pub mod unlisted_children;
+pub mod unused_words;
 
 pub use stop::{stop, stop_with};

@@ -89,6 +89,9 @@ pub enum Call {
     /// Part of this lock's section is about to be saved, by an inner lock that is not the program's. If the job outlives the
     /// worker, then until an unlock has saved the rest, nobody else is granted the worker's locks, and its death ends the job.
     Cut(LockId),
+    /// Takes that back, since what was saved has been undone. The node hears of it with the next release, and only then may the
+    /// registry be [told](Question::HasCutSection): a death in between must not leave the locks kept in a job that goes on.
+    EndCut(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {
