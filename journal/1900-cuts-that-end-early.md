@@ -12,8 +12,6 @@ Since [entry 1800](1800-sections-that-are-cut.md), a thread that passed a `share
 1800 held that a load leaves no trace. But under `continue` all code is marked or trusted, so each atomic load is a call. The changer lists the word in a shared table before it saves the change. Another thread takes it off before it loads or changes the word.
 The cut stays if the thread has locked, posted or waited meanwhile, since it may have handed the value over, or if its section had stored to the word.
 
-A write to standard output or error no longer counts as a wait for an initialiser's other callers, unless the program has redirected one. It counts as a tick does, so a thread that polls and prints still saves the initialiser.
-
 ## What it costs
 
 Only threads under `continue` pay. Each atomic load looks at the table twice. The first use of a word that another thread has changed within a section takes the table's lock, and so does listing one.

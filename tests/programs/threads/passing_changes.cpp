@@ -1,6 +1,6 @@
-// A thread dies in a section in which it has copied a shared_ptr, logged a new local static, or raised a count and lowered it again.
+// A thread dies in a section in which it has copied a shared_ptr, or raised a count and lowered it again.
 //
-// passing_changes pointer|static|count|loaded|changed|posted|stored|kept
+// passing_changes pointer|count|loaded|changed|posted|stored|kept
 // The last five are as `count`. But `main` loads or changes the raised count, or the thread posts meanwhile, has stored to the count
 // beforehand, or keeps a copy of the pointer.
 #include <csignal>
@@ -11,7 +11,6 @@
 #include <pthread.h>
 #include <semaphore.h>
 #include <unistd.h>
-#include <vector>
 
 extern "C" void lockclock_handles_deaths() __attribute__((weak));
 
@@ -32,9 +31,6 @@ void *work(void *) {
     balance = 1;
     if (is("pointer")) {
         for (int i = 0; i < 3; i++) balance += value_of(settings);
-    } else if (is("static")) {
-        static const std::vector<int> weights(100, 3);
-        dprintf(2, "weight %d\n", weights[1]);
     } else {
         if (is("stored")) count = 5;
         __atomic_fetch_add(&count, 1, __ATOMIC_SEQ_CST);

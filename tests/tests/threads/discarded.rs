@@ -80,10 +80,10 @@ fn the_counts_of_a_sections_own_exceptions_and_pointers_do_not_cut_it() {
 }
 
 #[test]
-fn a_section_is_discarded_after_the_copy_of_a_pointer_or_a_static_and_a_line_of_output() {
+fn a_section_is_discarded_after_the_copy_of_a_pointer() {
     if lockclock_tests::installed(&["c++"]) {
         let program = Program::new("passing_changes.cpp");
-        for story in ["pointer", "static", "count"] {
+        for story in ["pointer", "count"] {
             assert_eq!(program.run(OUTLIVED, story).success(), "0 1 0\n", "{story}");
         }
     }

@@ -85,9 +85,7 @@ fn consider(call: SystemCall) -> Emulated {
     if call.number != libc::SYS_rt_sigreturn {
         atomics::kept::give_up_quietly();
     }
-    if output::comes_before_stores(call) {
-        crate::base::cuts::note_delay();
-    } else if !matches!(call.deed(), system_calls::Deed::Nothing | system_calls::Deed::Signal) {
+    if !matches!(call.deed(), system_calls::Deed::Nothing | system_calls::Deed::Signal) {
         crate::base::cuts::before_waiting();
     }
     confinement::catch_up();
