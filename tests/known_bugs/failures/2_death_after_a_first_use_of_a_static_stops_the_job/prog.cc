@@ -1,22 +1,17 @@
-// A thread is killed in a section in which it has copied a `shared_ptr`, or logged an entry of a local static. In the control it does so before it locks.
+// A thread is killed in a section in which it has logged an entry of a local static. In the control it does so before it locks.
 #include <csignal>
 #include <cstdio>
 #include <cstring>
-#include <memory>
 #include <mutex>
 #include <vector>
 
 extern "C" void lockclock_handles_deaths() __attribute__((weak));
 
 static std::mutex mutex;
-static std::shared_ptr<int> settings = std::make_shared<int>(1);
-static bool control, copies;
+static bool control;
 long balance;
 
-__attribute__((noinline)) int value_of(std::shared_ptr<int> pointer) { return *pointer; }
-
 static int look() {
-    if (copies) return value_of(settings);
     static const std::vector<int> weights(100, 3);
     return dprintf(2, "weight %d\n", weights[1]);
 }
@@ -30,7 +25,7 @@ static void *work(void *) {
 }
 
 int main(int, char **argv) {
-    control = !strcmp(argv[1], "control"), copies = !strcmp(argv[2], "pointer");
+    control = !strcmp(argv[1], "control");
     lockclock_handles_deaths();
     pthread_t thread;
     pthread_create(&thread, nullptr, work, nullptr);
