@@ -14,6 +14,8 @@ mod looks;
 mod mapped_inputs;
 #[path = "revival/pauses.rs"]
 mod pauses;
+#[path = "revival/queues.rs"]
+mod queues;
 #[path = "revival/shared_files.rs"]
 mod shared_files;
 #[path = "revival/surroundings.rs"]

@@ -256,6 +256,11 @@ pub trait Host {
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure>;
 
+    /// Empties the [wings that are due](super::UndoLog::due_wings). Only a host that makes wings is asked.
+    fn hand_back(&mut self, _heritage: &Heritage) -> Result<(), Failure> {
+        unreachable!("this host makes no wing")
+    }
+
     /// Obeys [`Order::Tidy`](super::Order::Tidy). Only a host that makes stashes is asked.
     fn remove_void_stashes(&mut self) -> Result<(), Over> {
         unreachable!("this host makes no stash")

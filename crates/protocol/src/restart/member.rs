@@ -52,6 +52,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Recover => self.recover().await,
             Order::Confirm => self.host.confirm(&self.heritage(Heritage::clone).await?),
             Order::Undo => self.host.undo(&self.heritage(Heritage::clone).await?, &mut report).await,
+            Order::HandBack => self.host.hand_back(&self.heritage(Heritage::clone).await?),
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),

@@ -62,5 +62,5 @@ pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use undo::{
     Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Reading, Record, Seen, Traits,
-    UndoLog, Version, Was,
+    UndoLog, Version, Was, Wing,
 };

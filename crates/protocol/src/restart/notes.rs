@@ -88,6 +88,8 @@ pub enum Order {
     Confirm,
     /// Put them back.
     Undo,
+    /// Let other programs have those that wait under private names.
+    HandBack,
     /// Start your nodes, and load the checkpoint's pages.
     Launch,
     /// Bring back the checkpoint's workers.

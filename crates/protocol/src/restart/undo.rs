@@ -220,6 +220,26 @@ impl OldBytes {
 /// The files that one going back has made anew, each with its old inode and its new.
 pub type Copies = Vec<(Place, [u64; 2])>;
 
+/// A private directory, in which going back completes what belongs under some free names of one folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wing {
+    /// That folder.
+    pub folder: Place,
+    /// Its own name.
+    pub path: OsString,
+    /// Its user.
+    pub owner: u32,
+    /// Those names, which are the same in both.
+    pub names: Vec<OsString>,
+}
+
+impl Wing {
+    /// Each name in it, and that in its folder.
+    pub fn moves(&self) -> impl Iterator<Item = [PathBuf; 2]> {
+        self.names.iter().map(|name| [&self.path, &self.folder.path].map(|it| Path::new(it).join(name)))
+    }
+}
+
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -376,6 +396,10 @@ pub enum Record {
     EarlierRefused,
     /// This rank, or `main`, has had this signal and has not died of it. It says whether that was ignored.
     Outlived(WorkerId, i32, bool),
+    /// The undoing is about to use this. It is emptied after [`Self::PutBack`].
+    Wing(Box<Wing>),
+    /// All have been.
+    HandedBack,
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -413,6 +437,8 @@ impl Record {
             Self::Renumbered(_)
             | Self::Undoing
             | Self::PutBack
+            | Self::Wing(_)
+            | Self::HandedBack
             | Self::Spared(_)
             | Self::Remade(..)
             | Self::Drawn(_) => None,
@@ -424,6 +450,34 @@ impl Record {
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
+    }
+
+    /// That name, and any under which it says that something may be put.
+    pub fn names_mut(&mut self) -> Vec<&mut OsString> {
+        match self {
+            Self::Name(place, _)
+            | Self::Bytes(place, ..)
+            | Self::Grown(place)
+            | Self::Vacated { place, .. }
+            | Self::Appended { place, .. }
+            | Self::Uncopied(place, ..)
+            | Self::Linked(place, _)
+            | Self::Found(place, _)
+            | Self::Shareable(place) => vec![&mut place.path],
+            Self::Moved(from, _, to) => vec![&mut from.path, to],
+            Self::Writing(burst) => vec![&mut burst.place.path],
+            Self::Wrote(end) => vec![&mut end.place.path],
+            Self::Filled(path) => vec![path],
+            Self::Tentative(_, record) => record.names_mut(),
+            other => {
+                assert!(other.place().is_none(), "each record of a change is listed here");
+                Vec::new()
+            }
+        }
+    }
+
+    fn wing(&self) -> Option<&Wing> {
+        if let Self::Wing(wing) = self { Some(wing) } else { None }
     }
 
     /// Whether it is kept as it is when a later checkpoint is whole.
@@ -561,6 +615,17 @@ impl UndoLog {
             _ => None,
         };
         self.records().filter_map(bin_of).collect()
+    }
+
+    /// Those of an undoing that has yet to be completed.
+    pub fn wings_in_use(&self) -> impl Iterator<Item = &Wing> {
+        self.outstanding().filter_map(Record::wing)
+    }
+
+    /// Those of one that has been, unless they are known to have been emptied.
+    pub fn due_wings(&self) -> impl Iterator<Item = &Wing> {
+        let recent = self.records().rev().take_while(|it| !matches!(it, Record::HandedBack));
+        recent.skip_while(|it| !matches!(it, Record::PutBack)).filter_map(Record::wing)
     }
 
     /// The process id that the program [knows](Record::KnowsId).

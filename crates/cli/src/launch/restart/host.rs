@@ -2,7 +2,7 @@
 
 use super::budget::{self, Budget};
 use super::files::guards::{Guards, Wanted};
-use super::files::{self, Aside, Duty, Recorder, Survey, Undoing, Users, locks, sections};
+use super::files::{self, Aside, Duty, Recorder, Survey, Undoing, Users, locks, sections, wings};
 use super::inquiries;
 use super::lineage::bears_mark;
 use super::logging::record;
@@ -51,15 +51,26 @@ struct Machine {
     survey: Option<Survey>,
     duty: Duty,
     guards: Guards,
+    /// As [`Undoing::lock_files`] has given them.
+    lock_files: BTreeSet<PathBuf>,
     /// When its workers were last asked to stand still.
     paused_at: Option<SystemTime>,
 }
 
 /// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
 pub fn serve(term: Term) -> Option<Picture> {
-    let (nodes, image, survey, duty, guards, paused_at) = Default::default();
-    let mut machine =
-        Machine { term: term.clone(), nodes, image, budget: Budget::new(1), survey, duty, guards, paused_at };
+    let (nodes, image, survey, duty, guards, lock_files, paused_at) = Default::default();
+    let mut machine = Machine {
+        term: term.clone(),
+        nodes,
+        image,
+        budget: Budget::new(1),
+        survey,
+        duty,
+        guards,
+        lock_files,
+        paused_at,
+    };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
     if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
@@ -320,6 +331,28 @@ impl Machine {
         }
     }
 
+    fn await_lease(&self) -> Result<(), Over> {
+        self.term.wait(|state| state.logic.agreement.lease_left(self.term.now())).map(drop)
+    }
+
+    fn leave_wings(&self, heritage: &Heritage) -> Result<(), Failure> {
+        let (members, durable) = (&self.term.incarnation.members, self.term.warden.folder.is_some());
+        self.outlast("move it back yourself", || {
+            wings::leave(&heritage.undo, self.term.me(), members, durable, || self.await_lease())
+        })
+    }
+
+    /// Has a duty use [`wings`].
+    fn enter_wings(&self, duty: &mut Duty) -> Result<(), Failure> {
+        self.await_lease()?;
+        let (new, durable) = (wings::make(duty), self.term.warden.folder.is_some());
+        files::sync(new.iter().map(|it| it.path.as_ref()).filter(|_| durable), durable)
+            .map_err(Failure::Obstacle)?;
+        let records = new.iter().map(|it| Record::Wing(Box::new(it.clone())));
+        complete(self.term.log(self.term.incarnation.attempt(0), records.collect()))?;
+        wings::enter(duty, &new).map_err(Failure::Obstacle)
+    }
+
     fn is_own_process(&self) -> impl Fn(u32) -> bool + use<> {
         let (_, founder) = self.term.command();
         move |pid| bears_mark(pid, founder)
@@ -380,6 +413,8 @@ impl Host for Machine {
             // The files are looked at after this, since they may change during a long wait.
             self.guards = self.await_locks(heritage)?;
         }
+        // The last incarnation may have ended just then.
+        self.leave_wings(heritage)?;
         renew_caches(heritage);
         let lost = files::claims::lost_to_others(&heritage.undo, term.me(), &incarnation.members);
         term.with(|state| state.logic.unmade.extend(lost))?;
@@ -458,8 +493,8 @@ impl Host for Machine {
 
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure> {
         self.survey = None;
-        let (term, duty) = (&self.term, std::mem::take(&mut self.duty));
-        let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
+        let (term, mut duty) = (&self.term, std::mem::take(&mut self.duty));
+        self.enter_wings(&mut duty)?;
         let aside = Aside::new(term.incarnation.origin, term.me().disks);
         let was_there = aside.path().exists();
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
@@ -467,7 +502,7 @@ impl Host for Machine {
         let undoing = Undoing::new(&duty, &users, &aside);
         // The log may have the only copy of some files, and would end with the job.
         self.outlast("some files may be neither as they were nor as the program has left them", || {
-            match undoing.run(&heritage.undo, &mut guards, await_lease) {
+            match undoing.run(&heritage.undo, &mut guards, || self.await_lease()) {
                 Ok(spared) => report.spared = spared,
                 Err(Failure::Obstacle(what)) if undoing.may_succeed_later() => return Ok(Some(what)),
                 Err(failure) => return Err(failure),
@@ -475,7 +510,7 @@ impl Host for Machine {
             Ok(None)
         })?;
         // Other members may have yet to put back what these guard.
-        self.guards = guards;
+        (self.guards, self.lock_files) = (guards, undoing.lock_files());
         report.copies = files::copies(&duty);
         if !was_there && aside.path().exists() {
             say(format_args!(
@@ -486,6 +521,18 @@ impl Host for Machine {
         // The log is about to say that they have been put back.
         let durable = term.warden.folder.is_some();
         files::sync(duty.paths().filter(|_| durable), durable).map_err(Failure::Obstacle)
+    }
+
+    fn hand_back(&mut self, heritage: &Heritage) -> Result<(), Failure> {
+        self.leave_wings(heritage)?;
+        let is_own = self.is_own_process();
+        let users = Users::new(&heritage.undo, &is_own);
+        for path in std::mem::take(&mut self.lock_files) {
+            self.await_lease()?;
+            files::remove_lock_file(&path, &mut self.guards, &users)
+                .unwrap_or_else(|error| tracing::warn!(?path, "it stays, empty: {error}"));
+        }
+        Ok(())
     }
 
     fn remove_void_stashes(&mut self) -> Result<(), Over> {

@@ -183,6 +183,11 @@ impl Warden {
             let named = self.lock().logic.heritage.as_ref().map(|it| it.undo.stashes());
             stash::remove(named.iter().flatten());
             stash::remove(self.stashes.lock().expect("a panic aborts").iter().map(|it| &it.1));
+            let wings = |it: &restart::Heritage| {
+                Vec::from_iter(it.undo.due_wings().chain(it.undo.wings_in_use()).cloned())
+            };
+            let wings = self.lock().logic.heritage.as_ref().map(wings);
+            wings.iter().flatten().for_each(super::files::wings::abandon);
         }
     }
 

@@ -36,6 +36,7 @@ mod uncopied;
 mod undoing;
 mod users;
 mod versions;
+pub mod wings;
 mod workplaces;
 pub mod written;
 
@@ -47,11 +48,12 @@ pub use links::check_links;
 pub use names::{is_local, resolve};
 pub use recorder::Recorder;
 pub use survey::{Duty, STARTED, Survey};
-pub use undoing::{Undoing, copies};
+pub use undoing::{Undoing, copies, remove_lock_file};
 pub use users::Users;
 pub use workplaces::{FIRST_DIRECTORY, check_workplaces};
 
 use lockclock_protocol::restart::Birth;
+use rustix::io::Errno;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -70,6 +72,13 @@ fn look(path: &Path) -> io::Result<Option<fs::Metadata>> {
 /// Makes a directory, and any on the way, which nobody else may enter. What it is to hold may be private.
 fn make_private_directory(path: &Path) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Whether an error comes from a state of the disk or its server, which may pass.
+fn may_pass(error: Errno) -> bool {
+    use Errno as E;
+    [E::IO, E::STALE, E::TIMEDOUT, E::NOTCONN, E::ROFS, E::NOMEM, E::NFILE, E::NOSPC, E::DQUOT]
+        .contains(&error)
 }
 
 fn birth_of(status: &fs::Metadata) -> Birth {

@@ -10,6 +10,7 @@
 
 use super::look;
 use super::uncopied::{self, Uncopied};
+use super::wings::{self, Wings};
 use lockclock_protocol::restart::{Burst, Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -50,6 +51,8 @@ pub struct Duty {
     pub(super) disks: u64,
     /// The bursts that lost machines may still be in.
     pub(super) in_flight: Vec<Burst>,
+    /// The private names that all these have in place of the program's.
+    pub(super) wings: Wings,
 }
 
 enum Owner {
@@ -230,6 +233,7 @@ impl Survey {
         duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
         duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
         (duty.disks, duty.in_flight) = (self.me.disks, in_flight(&duty.records, &self.members));
+        wings::enter(&mut duty, undo.wings_in_use())?;
         Ok(duty)
     }
 

@@ -57,6 +57,11 @@ impl Uncopied {
         matches!(self.look(path), Ok(Some(_)))
     }
 
+    /// The same, to be looked for under other names.
+    pub(super) fn renamed(self, other: impl Fn(&Path) -> PathBuf) -> Self {
+        Self { names: self.names.iter().map(|it| other(it)).collect(), ..self }
+    }
+
     /// Where it is now.
     pub(super) fn find(&self) -> Option<(&Path, Metadata)> {
         self.names.iter().find_map(|name| Some((&**name, self.look(name).ok()??)))

@@ -10,7 +10,7 @@ use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
-use super::{birth_of, foreign, look, make_private_directory, stash, traits};
+use super::{birth_of, foreign, look, make_private_directory, may_pass, stash, traits};
 use crate::terminal::say;
 use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
@@ -23,7 +23,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Bound;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Makes one change to what is under a name, if the warden still has its lease.
 type PutBack<'a> = &'a dyn Fn(&Path, &dyn Fn(&Path) -> io::Result<()>) -> Result<(), Failure>;
@@ -43,6 +43,8 @@ pub struct Undoing<'a> {
     is_repeated: Cell<bool>,
     /// The files of which it has said that they cannot be replaced.
     unfenced: RefCell<BTreeSet<&'a Path>>,
+    /// The new lock files that it has only emptied, since they may guard what waits in a wing.
+    lock_files: RefCell<BTreeSet<PathBuf>>,
 }
 
 impl<'a> Undoing<'a> {
@@ -60,21 +62,18 @@ impl<'a> Undoing<'a> {
             error: Cell::new(None),
             is_repeated: Cell::new(duty.is_begun),
             unfenced: RefCell::default(),
+            lock_files: RefCell::default(),
         }
+    }
+
+    /// Those that are to be [removed](remove_lock_file) once the wings are empty.
+    pub fn lock_files(&self) -> BTreeSet<PathBuf> {
+        self.lock_files.take()
     }
 
     /// Whether the last attempt has failed for a state of the disk or its server, which may pass.
     pub fn may_succeed_later(&self) -> bool {
-        let passing = [
-            Errno::IO,
-            Errno::STALE,
-            Errno::TIMEDOUT,
-            Errno::NOTCONN,
-            Errno::ROFS,
-            Errno::NOMEM,
-            Errno::NFILE,
-        ];
-        self.is_full() || self.error.get().is_some_and(|it| passing.contains(&it))
+        self.error.get().is_some_and(may_pass)
     }
 
     fn is_full(&self) -> bool {
@@ -95,7 +94,10 @@ impl<'a> Undoing<'a> {
             change(path).map_err(|error| {
                 self.error.set(Errno::from_io_error(&error));
                 self.is_repeated.set(true);
-                Failure::Obstacle(format!("{} cannot be put back: {error}", path.display()))
+                Failure::Obstacle(format!(
+                    "{} cannot be put back: {error}",
+                    self.duty.wings.public(path).display()
+                ))
             })
         };
         // A lost machine that wakes within an `unlink` then has nowhere to put the file.
@@ -134,7 +136,7 @@ impl<'a> Undoing<'a> {
                 && look(place.path()).is_ok_and(|it| it.is_some_and(|it| it.is_dir()))
         };
         let spared = self.duty.records.iter().filter_map(Record::place).filter(is_spared);
-        Ok(BTreeMap::from_iter(spared.map(|it| (it.path(), it.clone()))).into_values().collect())
+        Ok(BTreeMap::from_iter(spared.map(|it| (it.path(), public(self.duty, it)))).into_values().collect())
     }
 
     fn was_file(&self, path: &Path) -> bool {
@@ -194,9 +196,9 @@ impl<'a> Undoing<'a> {
     /// Replaces the old files that a lost machine [may yet write to](fences). It cannot if its lock on one has been `awaited`.
     fn fence(&self, put_back: PutBack, awaited: &Wanted) -> Result<(), Failure> {
         let Self { duty, users, .. } = self;
-        for path in self.files().into_iter().filter(|it| !duty.in_flight.is_empty() && !awaited.has(it)) {
-            let Ok(Some(now)) = look(path) else { continue };
-            if !fences::is_exposed(duty, users, path, &now) {
+        for path in self.files().into_iter().filter(|_| !duty.in_flight.is_empty()) {
+            let (Ok(Some(now)), public) = (look(path), duty.wings.public(path)) else { continue };
+            if awaited.has(&public) || !fences::is_exposed(duty, users, path, &now) {
                 continue;
             }
             put_back(path, &|path| lend(path, Access::READ_OK))?;
@@ -208,7 +210,7 @@ impl<'a> Undoing<'a> {
             {
                 say(format_args!(
                     "{} cannot be replaced by a copy ({why}), so a lost machine may still write to it if it wakes",
-                    path.display()
+                    public.display()
                 ));
             }
         }
@@ -218,7 +220,7 @@ impl<'a> Undoing<'a> {
     /// Removes what is under a name unless that is of the kind that was there. A new directory stays if it is not empty.
     fn clear(&self, put_back: PutBack, path: &Path, was: &Was) -> Result<(), Failure> {
         if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
-            put_back(path, &|path| self.aside.take(path, &self.children))?;
+            put_back(path, &|path| self.aside.take(path, &self.children, &self.duty.wings))?;
         }
         put_back(path, &|path| match clear(path, was) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && matches!(was, Was::Nothing) => {
@@ -333,12 +335,16 @@ impl<'a> Undoing<'a> {
                 && shareable.contains(path)
             {
                 let was_guard = guards.has(path);
-                if was_guard {
-                    put_back(path, &|path| self.shorten(path, 0))?;
-                    guards.release(path);
-                }
                 // An HDF5 file is its own guard. Left there empty for a mere reader, it would pass for finished work.
                 let may_be_awaited = was_guard && (now.len() == 0 || awaited.contains(&now.ino()));
+                if was_guard {
+                    put_back(path, &|path| self.shorten(path, 0))?;
+                    if may_be_awaited && !self.duty.wings.is_empty() && !self.is_in_new_directory(path) {
+                        self.lock_files.borrow_mut().insert(path.into());
+                        continue;
+                    }
+                    guards.release(path);
+                }
                 if self.users.has_other(path, &now, may_be_awaited) {
                     put_back(path, &|path| if was_guard { Ok(()) } else { self.shorten(path, 0) })?;
                     continue;
@@ -348,6 +354,19 @@ impl<'a> Undoing<'a> {
         }
         Ok(())
     }
+}
+
+/// Gives up the lock on one of [`Undoing::lock_files`], and removes it unless another program waits for that.
+pub fn remove_lock_file(path: &Path, guards: &mut Guards, users: &Users) -> io::Result<()> {
+    guards.release(path);
+    match look(path)? {
+        Some(now) if now.len() == 0 && !users.has_other(path, &now, true) => clear(path, &Was::Nothing),
+        _ => Ok(()),
+    }
+}
+
+fn public(duty: &Duty, place: &Place) -> Place {
+    Place { disks: place.disks, path: duty.wings.public(place.path()).into() }
 }
 
 /// The names that the job has taken away in directories which it has renamed. Such a directory may come back with a later
@@ -388,7 +407,7 @@ pub fn copies(duty: &Duty) -> Vec<(Place, [u64; 2])> {
             copies.push((place.clone(), [old.inode, now.ino()]));
         }
     }
-    copies
+    copies.into_iter().map(|(place, inodes)| (public(duty, &place), inodes)).collect()
 }
 
 /// Gives the owner these rights, if the program has taken them away. [`seal`] puts the mode back.
