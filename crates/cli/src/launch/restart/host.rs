@@ -428,7 +428,8 @@ impl Host for Machine {
         // Only now have the workers of every member ended, and so flushed their writes.
         renew_caches(heritage);
         let verify = || {
-            let duty = survey.conclude(heritage)?;
+            let mut duty = survey.conclude(heritage)?;
+            wings::enter(&mut duty, heritage.undo.wings_in_use())?;
             let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
             files::verify(&duty)?;
             // A machine that has been started again has the old name for its disks, but perhaps not the old files.

@@ -7,7 +7,7 @@
 //! job has made the same bytes again, or has itself removed their names. At the job's end the rest go back where they can,
 //! but for those whose names a child seems to have used again for a while.
 
-use super::wings::Wings;
+use super::aliases::Aliases;
 use super::{look, make_private_directory};
 use lockclock_protocol::restart::Record;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
@@ -109,7 +109,7 @@ impl Aside {
     }
 
     /// Takes from a directory what children may have made. What cannot be moved stays, as another job's files do.
-    pub fn take(&self, directory: &Path, times: &ChildTimes, wings: &Wings) -> io::Result<()> {
+    pub fn take(&self, directory: &Path, times: &ChildTimes, wings: &Aliases) -> io::Result<()> {
         if times.0.is_empty() {
             return Ok(());
         }

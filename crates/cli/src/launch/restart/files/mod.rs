@@ -3,6 +3,7 @@
 //! Before a worker changes anything, its warden's `recorder` notes what was there, and every member keeps that record.
 //! To go back, a `survey` gives each file to one machine, which makes its `checks` and only then does the `undoing`.
 
+mod aliases;
 mod appends;
 pub mod arguments;
 mod aside;

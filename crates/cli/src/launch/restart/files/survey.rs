@@ -8,9 +8,9 @@
 //! a marker in the directories above the logged names. When all have, those that find each other's markers know that they
 //! see one directory, and the first of them takes all their records, in the log's order.
 
+use super::aliases::Aliases;
 use super::look;
 use super::uncopied::{self, Uncopied};
-use super::wings::{self, Wings};
 use lockclock_protocol::restart::{Burst, Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -52,7 +52,7 @@ pub struct Duty {
     /// The bursts that lost machines may still be in.
     pub(super) in_flight: Vec<Burst>,
     /// The private names that all these have in place of the program's.
-    pub(super) wings: Wings,
+    pub(super) wings: Aliases,
 }
 
 enum Owner {
@@ -233,7 +233,6 @@ impl Survey {
         duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
         duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
         (duty.disks, duty.in_flight) = (self.me.disks, in_flight(&duty.records, &self.members));
-        wings::enter(&mut duty, undo.wings_in_use())?;
         Ok(duty)
     }
 

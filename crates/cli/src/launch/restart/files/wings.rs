@@ -15,31 +15,8 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use tracing::debug;
-
-/// The names that wait in wings, each with its private one, and the other way round.
-#[derive(Default)]
-pub struct Wings {
-    private: BTreeMap<PathBuf, PathBuf>,
-    public: BTreeMap<PathBuf, PathBuf>,
-}
-
-fn translate(names: &BTreeMap<PathBuf, PathBuf>, path: &Path) -> PathBuf {
-    let below = |top| Some(names.get(top)?.iter().chain(path.strip_prefix(top).ok()?).collect());
-    path.ancestors().find_map(below).unwrap_or_else(|| path.into())
-}
-
-impl Wings {
-    pub(super) fn is_empty(&self) -> bool {
-        self.public.is_empty()
-    }
-
-    /// The name by which the program knows one of a duty's.
-    pub(super) fn public(&self, path: &Path) -> PathBuf {
-        translate(&self.public, path)
-    }
-}
 
 /// Once a wing is gone, any user may make another thing under its name.
 fn is_there(wing: &Wing) -> io::Result<bool> {
@@ -55,12 +32,11 @@ fn describe_error(wing: &Wing, error: io::Error) -> String {
 pub fn enter<'a>(duty: &mut Duty, wings: impl IntoIterator<Item = &'a Wing>) -> Result<(), String> {
     for wing in wings {
         if is_there(wing).map_err(|error| describe_error(wing, error))? {
-            duty.wings.private.extend(wing.moves().map(|[private, public]| (public, private)));
-            duty.wings.public.extend(wing.moves().map(|[private, public]| (private, public)));
+            duty.wings.add(wing);
         }
     }
     if !duty.wings.is_empty() {
-        let private = |path: &Path| translate(&duty.wings.private, path);
+        let private = |path: &Path| duty.wings.private(path);
         let names = duty.records.iter_mut().flat_map(Record::names_mut);
         for name in names.chain(duty.in_flight.iter_mut().map(|it| &mut it.place.path)) {
             *name = private(name.as_ref()).into();
@@ -99,7 +75,7 @@ fn awaited_names(duty: &Duty) -> BTreeMap<&Path, Vec<OsString>> {
     for (&path, was) in &earliest {
         if (!matches!(was, Was::Nothing) || left.contains(path))
             && !closed.contains(path)
-            && !path.ancestors().any(|it| duty.wings.public.contains_key(it))
+            && duty.wings.public(path) == path
             && let (Some(folder), Some(name), Ok(None)) = (path.parent(), path.file_name(), look(path))
         {
             names.entry(folder).or_default().push(name.into());
@@ -209,6 +185,7 @@ pub fn abandon(wing: &Wing) {
 mod tests {
     use super::*;
     use lockclock_protocol::restart::{CheckpointId, Place};
+    use std::path::PathBuf;
 
     #[test]
     fn nothing_leaves_before_all_is_back_or_replaces_another_programs_file() {
