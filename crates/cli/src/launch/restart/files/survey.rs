@@ -8,6 +8,7 @@
 //! a marker in the directories above the logged names. When all have, those that find each other's markers know that they
 //! see one directory, and the first of them takes all their records, in the log's order.
 
+use super::aliases::Aliases;
 use super::look;
 use super::uncopied::{self, Uncopied};
 use lockclock_protocol::restart::{Burst, Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
@@ -50,6 +51,8 @@ pub struct Duty {
     pub(super) disks: u64,
     /// The bursts that lost machines may still be in.
     pub(super) in_flight: Vec<Burst>,
+    /// The private names that all these have in place of the program's.
+    pub(super) wings: Aliases,
 }
 
 enum Owner {
