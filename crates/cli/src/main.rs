@@ -136,6 +136,7 @@ impl Command {
 
 fn main() -> ExitCode {
     launch::signals::await_children();
+    lockclock_sys::address_space::lift_limits();
     let Cli { started_by, command } = Cli::parse();
     let checked = started_by.as_deref().map_or(Ok(()), launch::nodes::ssh::check_version);
     ExitCode::from(checked.and_then(|()| command.execute()).unwrap_or_else(|error| {

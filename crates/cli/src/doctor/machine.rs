@@ -114,7 +114,6 @@ fn libc() -> Finding {
 }
 
 fn address_space() -> Finding {
-    address_space::lift_limits();
     if address_space::has_room_for_thread() {
         Finding::fine("address space", "can be reserved freely")
     } else {

@@ -26,6 +26,9 @@ use tracing::{debug, info};
 /// By default the job runs this many times as long as its last checkpoint took, and at least so long.
 const RUN_PER_COST: u32 = 33;
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// One checkpoint may have waited for a reader or a paused machine. So beyond what the job's size explains, an interval is at most
+/// this many times the last.
+const MAX_GROWTH: u32 = 3;
 /// The first has all that the program has set up, so it says little about the cost of the next, which comes sooner.
 const RUN_PER_FIRST_COST: u32 = 8;
 /// The first one's cost is guessed from the fullest machine's memory, at this many bytes a second. It comes by this time
@@ -279,7 +282,11 @@ impl<D: Driver> Initiator<'_, D> {
             let cost = term.now() - start;
             let was_first = had_none && self.manifest.cost.count == 1;
             let run = cost * if was_first { RUN_PER_FIRST_COST } else { RUN_PER_COST };
-            interval = rules.every.unwrap_or(MIN_INTERVAL.max(run));
+            interval = match rules.every {
+                Some(every) => every,
+                None if run <= interval * MAX_GROWTH => MIN_INTERVAL.max(run),
+                None => run.min((self.guess_cost().await? * RUN_PER_COST).max(interval * MAX_GROWTH)),
+            };
         }
     }
 

@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicU64, fence};
 
 /// Enough for 64 GB in a row.
 const COUNTS: u64 = 1 << 18;
+/// More than any address space has. A stray store to the bounds must not make an address overflow.
+const BLOCKS: u64 = 1 << 40;
 
 /// Zeroes are those of which none has ever been armed.
 #[repr(C)]
@@ -62,7 +64,7 @@ impl Tripwires {
     /// No other block was armed when the caller's changes so far were made.
     pub(super) fn bounds(&self) -> Range<Block> {
         fence(SeqCst);
-        let end = self.end.load(SeqCst);
+        let end = self.end.load(SeqCst).min(BLOCKS);
         Block(end.min(!self.start.load(SeqCst)))..Block(end)
     }
 
@@ -137,5 +139,19 @@ impl Seen {
         }
         fence(SeqCst);
         parts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stray_bounds_stay_within_the_address_space() {
+        // SAFETY: all zeroes is a value of it.
+        let wires: Box<Tripwires> = unsafe { Box::new_zeroed().assume_init() };
+        wires.start.store(!5, SeqCst);
+        wires.end.store(1 << 63, SeqCst);
+        assert!(wires.bounds().start.start() < wires.bounds().end.start());
     }
 }
