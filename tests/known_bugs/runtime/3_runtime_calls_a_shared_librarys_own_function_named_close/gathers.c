@@ -1,0 +1,4 @@
+static int closed;
+
+int NAME(void) { return ++closed; }
+int finish_gather(void) { return NAME(); }
