@@ -381,3 +381,4 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [1961. The checkpoint from before a signal is kept](1961-the-checkpoint-from-before-a-signal.md)
 - [The rest of a cut section](2020-the-rest-of-a-cut-section.md)
 - [What the fixes up to `ee162e17` cost](2060-what-these-fixes-cost.md)
+- [Signs within sections, and stores that leave no trace](2180-signs-in-handlers-and-sections.md)

@@ -36,6 +36,22 @@ pub fn of_descendants() -> Option<BTreeMap<u64, Hold>> {
     Some(firmest(holds))
 }
 
+/// Whether any process that this one may look into has a mapping by which it can store to this file, which has a name.
+pub fn is_mapped_for_storing(file: &rustix::fs::Stat) -> bool {
+    // On an overlay or a subvolume, the device that is listed is not the one that `stat` gives.
+    let maps_it = |process: i32, line: &[u8]| {
+        let mut fields = line.splitn(6, |&byte| byte == b' ');
+        let (rights, inode, name) = (fields.nth(1)?, fields.nth(2)?, fields.next()?.trim_ascii_start());
+        let is_alike = matches!(rights, [_, b'w', _, b's']) && inode == file.st_ino.to_string().as_bytes();
+        let path = is_alike.then(|| [format!("/proc/{process}/root").as_bytes(), name].concat())?;
+        Some(rustix::fs::stat(path).ok()?.st_dev == file.st_dev)
+    };
+    numbered(c"/proc").into_iter().any(|process| {
+        let maps = std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default();
+        maps.split(|&byte| byte == b'\n').any(|line| maps_it(process, line) == Some(true))
+    })
+}
+
 /// The firmest hold on each inode.
 pub fn firmest(mut holds: Vec<(u64, Hold)>) -> BTreeMap<u64, Hold> {
     holds.sort_unstable();

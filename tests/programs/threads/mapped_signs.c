@@ -1,5 +1,6 @@
 /* Stores to a mapped file, gives a sign, and then sleeps, so that only the sign can have brought the store to the file.
-   The arguments are the sign, the mapping's length in kilobytes, and "thread" if a second thread is to do all that. */
+   The arguments are the sign, the mapping's length in kilobytes, and "thread" if a second thread is to do all that, or "section" if
+   that is to hold a mutex too. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -40,6 +41,12 @@ static void *work(void *unused) {
     return unused;
 }
 
+static void *work_in_section(void *unused) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    pthread_mutex_lock(&mutex);
+    return work(unused);
+}
+
 int main(int count, char **words) {
     sign = words[1], length = atol(words[2]) << 10;
     int file = open("data", O_RDWR | O_CREAT | O_TRUNC, 0600);
@@ -47,6 +54,6 @@ int main(int count, char **words) {
     if (ftruncate(file, length)) return 1;
     mapping = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     pthread_t thread;
-    if (count > 3) pthread_create(&thread, NULL, work, NULL), pthread_join(thread, NULL);
+    if (count > 3) pthread_create(&thread, NULL, strcmp(words[3], "section") ? work : work_in_section, NULL), pthread_join(thread, NULL);
     else work(NULL);
 }

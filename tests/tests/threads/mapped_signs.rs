@@ -4,7 +4,11 @@ use lockclock_tests::{Sandbox, Signal, signal};
 use std::fs;
 
 fn gives_store(sandbox: &Sandbox, arguments: &str) {
-    let job = sandbox.start(&format!("run -- ./mapped_signs {arguments}"));
+    gives_store_under(sandbox, "", arguments);
+}
+
+fn gives_store_under(sandbox: &Sandbox, options: &str, arguments: &str) {
+    let job = sandbox.start(&format!("run {options} -- ./mapped_signs {arguments}"));
     job.eventually(arguments, || fs::read(sandbox.path("data")).ok()?.ends_with(b"x").then_some(()));
     signal(job.pid(), Signal::KILL);
     job.finish();
@@ -76,5 +80,60 @@ fn a_large_mapping_shows_anothers_write_amid_a_quick_succession_of_locks() {
     let job = sandbox.start("run -- ./lock_file");
     job.eventually("the locks", || job.stderr().contains("ready\n").then_some(()));
     sandbox.shell("printf x 1<> table; : > written").finish().success();
+    job.finish().success();
+}
+
+#[test]
+fn so_it_does_a_store_that_leaves_the_files_time_alone() {
+    let sandbox = super::Program::new("lock_file.c").sandbox;
+    sandbox.shell("head -c 64M /dev/zero > table; mkfifo cue").finish().success();
+    let script = "import mmap, os; table = mmap.mmap(os.open('table', os.O_RDWR), 0); table[0] = 1; \
+                  print('mapped', flush=True); open('cue').read(); table[0] = ord('x'); open('written', 'w')";
+    let other = sandbox.shell(&format!("python3 -c \"{script}\""));
+    other.await_output("mapped");
+    let job = sandbox.start("run -- ./lock_file");
+    job.eventually("the locks", || job.stderr().contains("ready\n").then_some(()));
+    fs::write(sandbox.path("cue"), "").unwrap();
+    other.finish().success();
+    job.finish().success();
+}
+
+#[test]
+fn a_handlers_sign_follows_the_stores_whatever_it_has_interrupted() {
+    let sandbox = Sandbox::new();
+    for compile in [Sandbox::compile, Sandbox::compile_plain] {
+        compile(&sandbox, "tests/programs/threads/signs_in_handlers.c", &[]);
+        for way in ["alone", "loop", "mutex", "condition", "barrier"] {
+            let script = format!("./lockclock run -- ./signs_in_handlers {way} | ./signs_in_handlers");
+            assert_eq!(sandbox.shell(&script).finish().success(), "20\n", "{way}");
+        }
+    }
+}
+
+const CONTINUE: &str = "--on-failure continue --failure-timeout 60s";
+
+#[test]
+fn a_sign_follows_the_stores_of_a_section_that_must_stay_whole() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/threads/mapped_signs.c", &[]);
+    for sign in ["print", "stream", "write", "name", "unlock", "close", "signal", "wait"] {
+        gives_store_under(&sandbox, CONTINUE, &format!("{sign} 4096 section"));
+    }
+}
+
+#[test]
+fn a_death_takes_back_what_its_sections_signs_had_brought_to_the_file() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/threads/signs_and_deaths.c", &[]);
+    let job = sandbox.start(&format!("run {CONTINUE} -- ./signs_and_deaths"));
+    let first_byte = || fs::read(sandbox.path("data")).unwrap()[0];
+    for death in 0..8 {
+        let victim =
+            || job.stderr().lines().filter_map(|it| it.strip_prefix("kill ")?.parse().ok()).nth(death);
+        let (victim, before) = (job.eventually("a thread", victim), first_byte());
+        // It is then likely to be in the middle of a write-back.
+        job.eventually("a write-back", || (0..10_000).any(|_| first_byte() != before).then_some(()));
+        signal(victim, Signal::KILL);
+    }
     job.finish().success();
 }

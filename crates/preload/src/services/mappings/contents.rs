@@ -69,6 +69,13 @@ unsafe fn differs(piece: Range<usize>, twin: &[u8]) -> bool {
     }
 }
 
+/// What a thread does before it locks a window to write that back.
+pub(super) fn publish_stores() {
+    if !is_alone() {
+        insist(if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections });
+    }
+}
+
 /// Who has changed a file.
 #[derive(Clone, Copy)]
 pub enum Writer<'a> {
@@ -92,9 +99,8 @@ impl Window {
     pub fn write_back(&mut self, part: Range<usize>, occasion: Occasion) -> bool {
         if part.is_empty() {
             return false;
-        } else if !is_alone() {
-            insist(if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections });
         }
+        publish_stores();
         let parts = std::slice::from_ref(&part);
         let has_written =
             self.locked(|it| it.state.watcher.is_none().then(|| it.write_parts(parts, occasion)));
@@ -112,7 +118,12 @@ impl Window {
         };
         let foreign = unsaved::foreign(&(first.start..last.end));
         parts.iter().flat_map(|part| self.runs.shown(part)).for_each(|run| unsaved::list(&run));
-        let changed = Vec::from_iter(parts.iter().flat_map(|part| self.changed(part)));
+        let mut changed = Vec::from_iter(parts.iter().flat_map(|part| self.changed(part)));
+        changed.extend(
+            parts.iter().flat_map(|it| self.runs.shown(it)).flat_map(|run| foreign.doubtful_pieces(run)),
+        );
+        changed.sort_unstable_by_key(|piece| piece.start);
+        changed.dedup();
         if (!changed.is_empty() || occasion == Occasion::Syncing)
             && let Err(error) = self.keeping_stamp(|it| it.write(&changed, &foreign, occasion))
         {
@@ -162,7 +173,9 @@ impl Window {
         let (mut now, twin) = unsafe { (snapshot(piece.clone()), bytes(twin)) };
         foreign.within(piece.clone()).for_each(|at| now[at] = twin[at]);
         let mut stores = Vec::with_capacity(now.len());
-        let differing = now.iter().zip(&*twin).enumerate().filter(|(_, (now, before))| now != before);
+        let is_doubtful = foreign.doubts(piece.start);
+        let pairs = now.iter().zip(&*twin).enumerate();
+        let differing = pairs.filter(|&(at, (now, before))| now != before || is_doubtful(at));
         stores.extend(differing.map(|(at, (&byte, _))| ((lead + at) as u16, byte)));
         if occasion != Occasion::Exiting {
             twin.copy_from_slice(&now);
@@ -250,12 +263,16 @@ impl Window {
                 count => self.state.extent = self.state.extent.max(offset + count as u64),
             }
             // SAFETY: both are the window's.
-            let (twin, contents) = unsafe { (self.twin_of(&piece).map(|twin| bytes(twin)), bytes(piece)) };
+            let (twin, contents) =
+                unsafe { (self.twin_of(&piece).map(|twin| bytes(twin)), bytes(piece.clone())) };
             match twin {
                 None => copy_changed(&now, contents),
                 Some(twin) if now == twin => {}
                 Some(twin) => {
                     self.state.finds += 1;
+                    if matches!(writer, Writer::Other) {
+                        unsaved::places_within(&piece).into_iter().for_each(|at| now[at] = twin[at]);
+                    }
                     for at in (0..now.len()).filter(|&at| now[at] != twin[at]) {
                         if matches!(writer, Writer::Other) && contents[at] != twin[at] {
                             self.refuse_rival(offset + at as u64);

@@ -12,7 +12,7 @@
 use super::contents::{Occasion, Writer};
 use super::transfers::{MappedFile, catch_up_with_outside};
 use super::watch::{self, Uses};
-use super::windows::{Window, for_each, may_fill};
+use super::windows::{Window, for_each};
 use super::{kept, publish_quietly};
 use crate::base::context::{Solo, in_program, is_alone, me};
 use crate::base::neighbours::neighbours;
@@ -42,9 +42,9 @@ const RESTS_BETWEEN_BURSTS: u32 = 200;
 pub(super) const HEAD_BYTES: u64 = 128;
 pub(super) const ALL: Range<u64> = 0..u64::MAX;
 
-/// Whether a child may be sharing a mapping. A section that must stay whole tells nobody anything.
+/// Whether a child may be sharing a mapping.
 pub fn may_share() -> bool {
-    are_any() && (neighbours().may_have_children)() && may_fill()
+    are_any() && (neighbours().may_have_children)()
 }
 
 fn are_any() -> bool {
@@ -253,7 +253,7 @@ pub struct LockedFile {
 
 impl LockedFile {
     pub fn of(descriptor: c_int) -> Option<Self> {
-        if !(are_any() && may_fill()) {
+        if !are_any() {
             return None;
         }
         let inode = if is_own(descriptor) {

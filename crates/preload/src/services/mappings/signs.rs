@@ -5,13 +5,13 @@
 //!
 //! A write-back looks only at the blocks whose [tripwires](lockclock_sys::image::Tripwires) say that they may have changed since this thread's last.
 //! If there are none, it makes no call. Catching up is a pass over the whole file, so for large ones it has a [`Budget`],
-//! beyond which it is done only if the file [seems changed](super::stamps).
+//! beyond which it is done only if the file [may have changed](super::stamps).
 
-use super::contents::{Occasion, Writer};
+use super::contents::{Occasion, Writer, publish_stores};
 use super::outsiders::{ALL, HEAD_BYTES, SMALL_BYTES, beside_watch};
 use super::publish_quietly;
 use super::runs::clamp;
-use super::windows::{Window, for_each, may_fill};
+use super::windows::{Window, for_each};
 use crate::base::context::{Flag, Solo, in_program, is_alone, is_child, me};
 use crate::base::halting::IS_HALTED;
 use crate::base::neighbours::neighbours;
@@ -32,6 +32,8 @@ const WORK_PER_PASS: u32 = 2;
 /// It begins with so much, and saves no more than that or the cost of so many passes.
 const FIRST_CREDIT: Duration = Duration::from_secs(2);
 const PASSES_SAVED: u32 = 8;
+/// It searches for other programs' mappings again after so many times as long as the last search took.
+const RESTS_PER_SEARCH: u32 = 10;
 
 /// One thread's time for passes over large copies.
 #[derive(Default)]
@@ -40,6 +42,7 @@ struct Budget {
     debt: Duration,
     since: Duration,
     last_cost: Duration,
+    next_search: Duration,
 }
 
 impl Budget {
@@ -128,7 +131,7 @@ impl Written {
 
     fn renew(&mut self, may_have_children: bool) {
         synchronisation::before_rpc();
-        publish_quietly();
+        publish_stores();
         IS_OWED.set(false);
         let mut earlier = std::mem::take(&mut self.runs);
         MAPPED.with(|list| {
@@ -175,13 +178,14 @@ static BUDGET: Solo<Budget> = Solo::new();
 static WRITTEN: Solo<Written> = Solo::new();
 static IS_OWED: Flag = Flag::new();
 
-/// Whether there is any copy, and this thread is at a place where it can pass over that. A section that must stay whole gives no sign.
+/// Whether there is any copy, and this thread is at a place where it can pass over that. No handler runs during a pass.
 pub fn apply() -> bool {
+    let may_adjourn = runtime::in_handler() && runtime::handlers::may_call();
     in_program()
-        && !runtime::in_handler()
+        && (!runtime::in_handler() || is_alone() || may_adjourn)
         && mapped::are_any_copies()
-        && !(is_child() || IS_HALTED.get() || runtime::is_in_call())
-        && may_fill()
+        && !(is_child() || IS_HALTED.get())
+        && (may_adjourn || !runtime::is_in_call())
 }
 
 /// To be called before the program gives a sign. It may be in the middle of a function on a stream.
@@ -217,7 +221,14 @@ fn catch_up() {
     synchronisation::before_rpc();
     let may_have_children = (neighbours().may_have_children)();
     let permits = BUDGET.with(|budget| budget.permits(clock::now()));
-    let (mut room, mut has_large) = (SMALL_BYTES, false);
+    let searches = !permits && BUDGET.with(|budget| clock::now() >= budget.next_search);
+    let (mut room, mut has_large, mut searching) = (SMALL_BYTES, false, Duration::ZERO);
+    let mut may_have_changed = |window: &mut Window| {
+        let began = clock::now();
+        let may = window.may_have_changed(searches);
+        searching += clock::now().saturating_sub(began);
+        may
+    };
     let visit = |window: &mut Window| {
         let (bytes, trail, watcher) = window.locked(|it| (it.runs.bytes(), it.trail.get(), it.state.watcher));
         if trail.is_of_removed() && !may_have_children {
@@ -226,13 +237,16 @@ fn catch_up() {
         if let Some(rest) = room.checked_sub(bytes) {
             room = rest;
             beside_watch(window, Window::catch_up_with_others);
-        } else if watcher.is_none() && (permits || window.locked(|it| it.seems_changed())) {
+        } else if watcher.is_none() && (window.locked(&mut may_have_changed) || permits) {
             has_large = true;
             let pass = |it: &mut Window| it.stamping(|it| it.catch_up(&ALL, Writer::Other));
             beside_watch(window, |window| (window.settle(), window.locked(pass)).1);
         }
     };
     runtime::privately(|| for_each(Mapped::is_copy, visit));
+    if searches {
+        BUDGET.with(|budget| budget.next_search = clock::now() + searching * RESTS_PER_SEARCH);
+    }
     if has_large {
         BUDGET.with(|budget| budget.charge(clock::now()));
     }

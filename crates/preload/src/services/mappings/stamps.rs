@@ -1,10 +1,14 @@
 //! Tells by a mapped file's time and length that another program has written to it, where a pass over it would cost too much.
 //!
-//! Another program's stores to its own mapping need not change either. So they are trusted only until a pass finds otherwise.
+//! Another program's stores to its own mapping need not change either. So they are trusted only while none is known to have
+//! one, and until a pass finds otherwise.
 
 use super::access::Stamp;
 use super::windows::Window;
-use rustix::fs::OFlags;
+use lockclock::runtime;
+use lockclock_sys::holds;
+use rustix::fs::{OFlags, fstat};
+use std::os::fd::BorrowedFd;
 
 /// The window must be locked for all of these.
 impl Window {
@@ -16,9 +20,25 @@ impl Window {
     }
 
     /// Whether there is any reason to think that the file has changed since [`Self::stamping`].
-    pub(super) fn seems_changed(&self) -> bool {
+    fn seems_changed(&self) -> bool {
         self.state.changes_unstamped
             || self.state.stamp.is_some_and(|known| self.stamp().is_some_and(|it| it != known))
+    }
+
+    /// Whether a pass is needed. After any reason for one, it is until a call that `searches` has found that no other program can
+    /// store to the file. That call is told to make the last.
+    pub(super) fn may_have_changed(&mut self, searches: bool) -> bool {
+        let was_unshared = self.state.is_unshared && !self.seems_changed();
+        self.state.is_unshared = if searches { !self.is_mapped_by_others() } else { was_unshared };
+        !(was_unshared && self.state.is_unshared)
+    }
+
+    /// The job's own mappings of a file with a name are writable only while the window is locked.
+    fn is_mapped_by_others(&self) -> bool {
+        let search = |file: BorrowedFd, ()| {
+            runtime::on_private_stack(move || fstat(file).map(|it| holds::is_mapped_for_storing(&it)))
+        };
+        self.reach().with_file(OFlags::PATH, |file| file.run(search, ())) == Some(Ok(true))
     }
 
     /// Runs a `pass` that catches up with the whole file.

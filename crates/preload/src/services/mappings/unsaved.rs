@@ -5,14 +5,16 @@
 //!
 //! A worker takes its bytes off the list after it has published them, and before it gives up their lock. Those of a dead
 //! worker do not count: its section is discarded, and the first thread to hear of that takes it out of the file too.
+//! It may have died between its writes to the file and to the twin, so its bytes are *doubtful*, and are written whatever that says.
 
-use crate::base::commons::{List, Place, Record};
+use super::runs::clamp;
+use crate::base::commons::{self, List, Place, Record};
 use crate::base::context::{Flag, is_alone, me};
 use crate::base::stop;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_protocol::{LockId, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -53,6 +55,8 @@ impl Bytes {
 struct Entry {
     page: usize,
     writer: WorkerId,
+    /// The lock of its outermost section, to which all of the bytes are bound.
+    lock: Option<LockId>,
     bytes: Bytes,
 }
 
@@ -60,15 +64,35 @@ struct Entry {
 static UNSAVED: Record<List<Entry, MAX_PAGES>> = unsafe { Record::at(Place::UnsavedStores) };
 static HAS_LISTED: Flag = Flag::new();
 
-/// The bytes that a write-back must leave alone, by page.
+/// The bytes that other workers have listed, by page.
 #[derive(Default)]
-pub struct Foreign(BTreeMap<usize, Bytes>);
+pub struct Foreign {
+    /// A write-back must leave these alone.
+    living: BTreeMap<usize, Bytes>,
+    dead: BTreeMap<usize, Bytes>,
+}
 
 impl Foreign {
-    /// Their places in a piece of one page.
+    /// The places of the living's in a piece of one page.
     pub fn within(&self, piece: Range<usize>) -> impl Iterator<Item = usize> {
-        let (bytes, first) = (self.0.get(&page_of(piece.start)), piece.start % PAGE_SIZE);
+        let (bytes, first) = (self.living.get(&page_of(piece.start)), piece.start % PAGE_SIZE);
         bytes.into_iter().flat_map(move |bytes| (0..piece.len()).filter(move |at| bytes.has(first + at)))
+    }
+
+    /// The pieces of a run, each within one page, that may have doubtful bytes.
+    pub fn doubtful_pieces(&self, run: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.dead
+            .range(page_of(run.start)..run.end)
+            .map(move |(&page, _)| clamp(&(page..page + PAGE_SIZE), &run))
+    }
+
+    /// Tells whether a place is doubtful, in the piece of a page that begins there.
+    pub fn doubts(&self, start: usize) -> impl Fn(usize) -> bool {
+        let [dead, living] = [&self.dead, &self.living].map(|all| all.get(&page_of(start)));
+        move |at| {
+            let has = |bytes: &Bytes| bytes.has(start % PAGE_SIZE + at);
+            dead.is_some_and(has) && !living.is_some_and(has)
+        }
     }
 }
 
@@ -84,30 +108,43 @@ fn applies() -> bool {
 /// What others have listed of `part`. This must be asked under the mapping's lock, before its contents are read.
 pub fn foreign(part: &Range<usize>) -> Foreign {
     let mut foreign = Foreign::default();
-    if applies() {
-        let pages = page_of(part.start)..part.end;
-        let entries: Vec<Entry> = UNSAVED.with(|list| {
-            list.retain(|entry| runtime::call(Call::Alive(entry.writer)) != Ok(Answer::Alive(false)));
-            let others = list.iter().filter(|entry| entry.writer != me());
-            others.filter(|entry| pages.contains(&entry.page)).copied().collect()
-        });
-        for Entry { page, bytes, .. } in entries {
-            // A dead worker's lock can be granted again before its death is made known.
-            let theirs = bytes.combine(Bytes::own(page), |listed, own| listed & !own);
-            let all = foreign.0.entry(page).or_insert(Bytes::NONE);
-            *all = all.combine(theirs, |all, theirs| all | theirs);
-        }
+    for Entry { page, writer, lock, bytes } in others_entries(part) {
+        // A dead worker's lock can be granted again before its death is made known.
+        let is_succeeded = lock.is_some_and(|lock| runtime::inspect(move |worker| worker.holds(lock)));
+        let kind = if is_succeeded || is_dead(writer) { &mut foreign.dead } else { &mut foreign.living };
+        let theirs = bytes.combine(Bytes::own(page), |listed, own| listed & !own);
+        let all = kind.entry(page).or_insert(Bytes::NONE);
+        *all = all.combine(theirs, |all, theirs| all | theirs);
     }
     foreign
 }
 
+/// The places in `part` that others have listed. What the file has there is no other program's doing.
+pub fn places_within(part: &Range<usize>) -> Vec<usize> {
+    let listed =
+        |entry: Entry| (0..PAGE_SIZE).filter(move |&at| entry.bytes.has(at)).map(move |at| entry.page + at);
+    let addresses = others_entries(part).into_iter().flat_map(listed);
+    addresses.filter(|at| part.contains(at)).map(|at| at - part.start).collect()
+}
+
+fn others_entries(part: &Range<usize>) -> Vec<Entry> {
+    let pages = page_of(part.start)..part.end;
+    let is_wanted = |entry: &&Entry| entry.writer != me() && pages.contains(&entry.page);
+    if applies() { UNSAVED.with(|list| list.iter().filter(is_wanted).copied().collect()) } else { Vec::new() }
+}
+
+fn is_dead(worker: WorkerId) -> bool {
+    runtime::call(Call::Alive(worker)) == Ok(Answer::Alive(false))
+}
+
 /// Lists this worker's unsaved bytes on the pages of `part`. Even one that the file has already may differ from what others see.
 pub fn list(part: &Range<usize>) {
-    if !applies() {
+    if !applies() || !commons::is_in_programs_section() {
         return;
     }
+    let lock = runtime::inspect(|worker| worker.held().find(|&it| commons::is_programs(it)));
     let pages = (page_of(part.start)..part.end).step_by(PAGE_SIZE);
-    let entries = pages.map(|page| Entry { page, writer: me(), bytes: Bytes::own(page) });
+    let entries = pages.map(|page| Entry { page, writer: me(), lock, bytes: Bytes::own(page) });
     let entries: Vec<_> = entries.filter(|entry| !entry.bytes.is_empty()).collect();
     if !entries.is_empty() {
         HAS_LISTED.set(true);
@@ -132,13 +169,14 @@ pub fn with_pages_of_the_dead(write_back: impl FnMut(usize)) {
     }
     IS_AT_WORK.during(|| {
         let mut writers = UNSAVED.with(|list| BTreeSet::from_iter(list.iter().map(|entry| entry.writer)));
-        writers.retain(|&writer| runtime::call(Call::Alive(writer)) == Ok(Answer::Alive(false)));
+        writers.retain(|&writer| is_dead(writer));
         if writers.is_empty() {
             return;
         }
         let is_dead = |entry: &&Entry| writers.contains(&entry.writer);
         let pages = UNSAVED.with(|list| BTreeSet::from_iter(list.iter().filter(is_dead).map(|it| it.page)));
         pages.into_iter().for_each(write_back);
+        UNSAVED.with(|list| list.retain(|entry| !writers.contains(&entry.writer)));
     });
 }
 

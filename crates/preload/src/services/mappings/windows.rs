@@ -79,6 +79,8 @@ pub struct State {
     /// Its [stamp](super::stamps) when it was last known to have no news, and whether it has had some with the same stamp.
     pub stamp: Option<super::access::Stamp>,
     pub changes_unstamped: bool,
+    /// Whether no other program had it mapped for storing at the last search, and none has been seen to change it since.
+    pub is_unshared: bool,
 }
 
 /// A [`Trail`] in shared memory.

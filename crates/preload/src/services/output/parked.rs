@@ -42,7 +42,8 @@ pub(super) fn look_for_copies() {
 }
 
 fn can_call() -> bool {
-    runtime::may_fault() && !runtime::in_handler() && !runtime::is_in_call()
+    runtime::may_fault()
+        && if runtime::in_handler() { runtime::handlers::may_call() } else { !runtime::is_in_call() }
 }
 
 /// Has some text parked as this thread's stores are shown.
