@@ -12,7 +12,7 @@ use lockclock_node::program::find_program;
 use lockclock_node::seal::fingerprint;
 use lockclock_sys::descriptor::passed_on;
 use memchr::memmem;
-use object::{Object, ObjectSection};
+use object::{Object, ObjectSection, ObjectSegment, ReadRef};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::pipe::{SpliceFlags, tee};
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ const MAX_TEXT_BYTES: u64 = 256 << 10;
 const MAX_PATHS: usize = 1000;
 /// So many of the newest nearby files are looked for, in so much of a program's constants. Its libraries' come last.
 const MAX_NEARBY: usize = 256;
-const MAX_CONSTANT_BYTES: usize = 4 << 20;
+const MAX_CONSTANT_BYTES: u64 = 4 << 20;
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a pipe's writer is given to finish.
 const WRITER_PATIENCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
@@ -230,9 +230,14 @@ fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 fn constants_of(program: &Path) -> Option<Vec<u8>> {
     let cache = object::ReadCache::new(File::open(program).ok()?);
     let file = object::File::parse(&cache).ok()?;
-    let section = |name| file.section_by_name(name)?.data().ok();
-    let is_python = memmem::find(section(".dynstr")?, b"Py_BytesMain\0").is_some();
-    section(".rodata").filter(|_| !is_python).map(|it| it[..it.len().min(MAX_CONSTANT_BYTES)].into())
+    let read =
+        |(offset, length): (u64, u64)| cache.read_bytes_at(offset, length.min(MAX_CONSTANT_BYTES)).ok();
+    let section = |name| read(file.section_by_name(name)?.file_range()?);
+    // A program needs no table of sections.
+    let segments = || Vec::from_iter(file.segments().filter_map(|it| read(it.file_range()))).concat();
+    let constants = section(".rodata").map_or_else(segments, Vec::from);
+    let names = section(".dynstr").unwrap_or(&constants);
+    memmem::find(names, b"Py_BytesMain\0").is_none().then_some(constants)
 }
 
 fn text_of(path: &Path) -> Option<Vec<u8>> {
@@ -258,6 +263,15 @@ fn names(text: &[u8], name: &[u8]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_program_without_a_table_of_sections_has_constants() {
+        let (mut program, file) = (fs::read("/bin/sh").unwrap(), tempfile::NamedTempFile::new().unwrap());
+        // The table's offset, its length, and the index of its names.
+        [0x28..0x30, 0x3C..0x40].into_iter().for_each(|field| program[field].fill(0));
+        fs::write(&file, program).unwrap();
+        assert!(memmem::find(&constants_of(file.path()).unwrap(), b"/dev/null").is_some());
+    }
 
     #[test]
     fn a_text_names_a_file_by_a_string_or_a_format() {
