@@ -8,3 +8,11 @@ fn a_stream_has_the_buffer_that_setvbuf_gives_it() {
     sandbox.compile("tests/programs/threads/buffered.c", &[]);
     assert_eq!(sandbox.run("run -- ./buffered").success(), "0 30000\n".repeat(3));
 }
+
+#[test]
+fn a_row_within_flockfile_stays_whole_though_its_thread_stores_to_an_atomic() {
+    let program = super::Program::built_by(Sandbox::compile_marked, "locked_rows.c", &[]);
+    for options in ["", "--on-failure restart --checkpoint-every 100ms --failure-timeout 60s"] {
+        program.compare(options, "").success();
+    }
+}

@@ -16,6 +16,7 @@ pub mod by_name;
 mod held;
 pub mod parked;
 pub mod real_file;
+mod reserved;
 pub mod stand_ins;
 
 use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
@@ -36,6 +37,7 @@ use held::Held;
 use libc::{FILE, c_int};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
+use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
 use rustix::fs::tell;
 use rustix::io::Errno;
@@ -141,10 +143,14 @@ pub fn before(call: &Call) {
     let is_cut = |line: &mut Held| line.owed_before(call, true) > 0;
     let is_locked = is_locked();
     if is_locked && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {
-        stop(format_args!(
-            "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
-             parts of its own; print under a mutex instead"
-        ));
+        // Such text does not all pass `main`, and a strict job's threads would wait with the pages that this one needs.
+        if runtime::ordering::has_begun() || may_wait_for_a_thread() || streams().is_tagged {
+            stop(format_args!(
+                "synchronised, or used an atomic or a volatile, while it had stdout locked with flockfile, so another thread's \
+                 output could come between the parts of its own; print under a mutex instead"
+            ));
+        }
+        reserved::set(true);
     }
     if LINES.with(|[line, _]| line.owed_before(call, is_locked) > 0) {
         release_parked();
@@ -324,6 +330,11 @@ pub fn note_unlocked(stream: *mut FILE) {
     if let Some(index) = shared_index(stream).filter(|&index| LOCKINGS[index].load(Relaxed) > 0) {
         LOCKINGS[index].fetch_sub(1, Relaxed);
         end_call(index);
+        if reserved::is_own() && !is_locked() {
+            flush_stream(0);
+            send_unasked(0, |line| line.len());
+            reserved::set(false);
+        }
     }
 }
 
@@ -439,6 +450,7 @@ pub fn flush_for_good() {
     }
     if !IS_PAST_MAIN.get() {
         flush_own();
+        reserved::set(false);
     }
 }
 
@@ -567,6 +579,7 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
         let note = |written: Option<Written>| {
             written.into_iter().for_each(|it| (neighbours().note_unseen_write)(it.inode, it.offsets))
         };
+        let request = |pass| (pass, (parked::is_in_use(), index, text.clone().into(), may_be_mapped));
         let was_waiting = IS_AWAITING_READER.replace(true);
         let outcome = if text.is_empty() || is_rank() {
             write_all(index, &text)
@@ -574,11 +587,10 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
             parked::add(&text);
             Ok(())
         } else if is_printer() || is_tagged() {
-            print((parked::is_in_use(), index, text.into(), may_be_mapped)).map(note)
+            reserved::in_turn(|pass| print_in_turn(request(pass))).map(note)
         } else {
-            let printed =
-                remote::try_ask(MAIN, print, (parked::is_in_use(), index, text.into(), may_be_mapped));
-            let outcome = printed.unwrap_or(Ok(None)).map(note);
+            let ask = |pass| remote::try_ask(MAIN, print_in_turn, request(pass)).unwrap_or(Ok(Ok(None)));
+            let outcome = reserved::in_turn(ask).map(note);
             if outcome == Err(libc::EPIPE) {
                 signals::raise(libc::SIGPIPE);
             }
@@ -589,12 +601,19 @@ fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Err
     })
 }
 
+type Printing = (bool, usize, ByteBuf, bool);
+
+/// Does a [`print()`], unless another thread has [reserved] that stream.
+fn print_in_turn(
+    (pass, printing): (reserved::Pass, Printing),
+) -> Result<Result<Option<Written>, c_int>, WorkerId> {
+    if printing.1 == 0 { reserved::unless_barred(pass, || print(printing)) } else { Ok(print(printing)) }
+}
+
 /// Writes to this process's standard output or error. If that `may_be_mapped` and is a file, says where.
 ///
 /// What is still parked does not come before the text of a thread that `has_released` it.
-fn print(
-    (has_released, index, text, may_be_mapped): (bool, usize, ByteBuf, bool),
-) -> Result<Option<Written>, c_int> {
+fn print((has_released, index, text, may_be_mapped): Printing) -> Result<Option<Written>, c_int> {
     print_after(if has_released { 0 } else { usize::MAX }, index, &text, may_be_mapped)
 }
 
