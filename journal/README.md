@@ -382,3 +382,4 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [The rest of a cut section](2020-the-rest-of-a-cut-section.md)
 - [What the fixes up to `ee162e17` cost](2060-what-these-fixes-cost.md)
 - [Signs within sections, and stores that leave no trace](2180-signs-in-handlers-and-sections.md)
+- [Polls for a setting, and for a later task](2181-polls-in-threads-programs.md)

@@ -159,6 +159,16 @@ fn what_a_thread_sets_for_the_process_holds_for_all_threads() {
 }
 
 #[test]
+fn a_flag_that_unmarked_code_polls_hands_over_the_locale_and_the_time_zone() {
+    for flags in [&[][..], &["-no-pie", "-fno-pie"]] {
+        let program = Program::plain("flagged_settings.c", flags);
+        for way in ["spin", "sleep", "yield", "libc"] {
+            program.compare("", way).success();
+        }
+    }
+}
+
+#[test]
 fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
     for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-Wl,-z,now"], &["-Wl,-z,norelro"]] {
         Program::with_flags("globals.c", flags).compare_under(&["auto"], "-o value");
@@ -638,7 +648,8 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     assert!(
         program.run("--on-failure continue", "mapped-section").failure().contains("while it held a lock")
     );
-    program.is_stopped("flockfile", "stdout locked with flockfile");
+    program.compare("", "flockfile").success();
+    assert!(program.run("--strict", "flockfile").failure().contains("stdout locked with flockfile"));
     program.is_stopped("protection", "handler for SIGSEGV");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");

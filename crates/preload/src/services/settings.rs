@@ -16,6 +16,7 @@ use crate::base::stores::settle;
 use crate::base::stream_fields::{_IO_2_1_stdout_, ARE_REDIRECTED, buffering, stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
 use crate::base::{registrations, stop};
+use crate::synchronisation::{PRESENT_CALL, pass_on_if_ordered};
 use libc::{FILE, c_char, c_int, c_long, c_uint};
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
@@ -312,8 +313,20 @@ interposers! {
     };
     fn [tzset]() as real where IS_PROGRAMS.get() => {
         let name = libc::getenv(c"TZ".as_ptr()).as_ref().map(|name| CStr::from_ptr(name));
-        ZONE.store(FxBuildHasher.hash_one(name), Relaxed);
-        real()
+        let zone = FxBuildHasher.hash_one(name);
+        let is_new = ZONE.swap(zone, Relaxed) != zone;
+        real();
+        if is_new && is_time() {
+            pass_on_if_ordered();
+        }
+    };
+    fn [setlocale](category: c_int, name: *const c_char) -> *mut c_char as real where !name.is_null() && is_time() => {
+        let before = FxBuildHasher.hash_one(locale());
+        let result = real(category, name);
+        if FxBuildHasher.hash_one(locale()) != before {
+            pass_on_if_ordered();
+        }
+        result
     };
     fn [pthread_setattr_default_np](attributes: *const libc::pthread_attr_t) -> c_int as real where IS_PROGRAMS.get() => {
         let (error, mut bytes) = (real(attributes), 0);
@@ -438,6 +451,15 @@ pub fn follow() {
 pub fn note_interrupt() {
     MAY_BE_BEHIND.set(true);
     ANY_MAY_BE_BEHIND.set(true);
+}
+
+/// Whether [`follow`] has something to do, and no call is under way that would end with that.
+pub fn has_news() -> bool {
+    let is_behind = || {
+        let posts = BOARD.glance_at(|board| board.posts);
+        KNOWN.with(|known| known.as_ref().is_some_and(|known| known.posts < posts))
+    };
+    in_program() && !is_alone() && PRESENT_CALL.load(Relaxed) == 0 && is_behind()
 }
 
 /// To be called after each atomic load of marked code. That is a call of the program's, so libc is not using any setting.

@@ -122,12 +122,25 @@ pub fn is_marked_in_libcs_place() -> bool {
 /// One of the wanted files that the runtime's own threads may call in place of libc, where they could take no fault. An executable
 /// at a fixed address has stubs that stand for libc's functions.
 fn in_libcs_place(is_wanted: impl Fn(&Object) -> bool) -> Option<Object> {
-    let (wanted, others): (Vec<_>, Vec<_>) = image::objects().into_iter().partition(is_wanted);
-    let names = LazyLock::new(|| {
-        let libcs = others.iter().filter(|file| image::stem(file.file_name()) == b"libc");
-        let libcs: FxHashSet<_> = libcs.flat_map(Object::names).map(|(name, _)| name).collect();
-        let used = others.iter().filter(|file| file.is_this_library()).flat_map(Object::names);
-        used.map(|(name, _)| name).filter(|name| libcs.contains(name)).collect::<FxHashSet<_>>()
-    });
-    wanted.into_iter().find(|file| file.base == 0 || file.functions().any(|(name, _)| names.contains(name)))
+    let names = LazyLock::new(used_of_libc);
+    let mut wanted = image::objects().into_iter().filter(is_wanted);
+    wanted.find(|file| file.base == 0 || file.functions().any(|(name, _)| names.contains(name)))
+}
+
+/// The names of libc's that the runtime uses.
+fn used_of_libc() -> FxHashSet<&'static CStr> {
+    let files = image::objects();
+    let libcs = files.iter().filter(|file| image::stem(file.file_name()) == b"libc");
+    let libcs: FxHashSet<_> = libcs.flat_map(Object::names).map(|(name, _)| name).collect();
+    let used = files.iter().filter(|file| file.is_this_library()).flat_map(Object::names);
+    used.map(|(name, _)| name).filter(|name| libcs.contains(name)).collect()
+}
+
+/// The unknown files that have neither a function nor a stub which the runtime calls.
+pub fn only_programs() -> Vec<(Object, Option<Unknown>)> {
+    runtime::privately(|| {
+        let (mut files, names) = (needing_gates(false), used_of_libc());
+        files.retain(|(file, _)| !file.callable().any(|name| names.contains(name)));
+        files
+    })
 }

@@ -28,7 +28,7 @@ struct Segment {
     more: MprotectFlags,
 }
 
-struct File {
+pub(super) struct File {
     segments: Vec<Segment>,
     /// `None` for a marked one.
     code: Option<Unknown>,
@@ -79,7 +79,7 @@ impl Segment {
 }
 
 impl File {
-    fn new((object, code): (Object, Option<Unknown>)) -> Self {
+    pub(super) fn new((object, code): (Object, Option<Unknown>)) -> Self {
         let segments = object.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_X != 0);
         let segments = segments.map(|(header, bytes)| Segment {
             pages: files::pages_of(bytes),
@@ -92,11 +92,11 @@ impl File {
         Self { segments: segments.collect(), code, is_closed: false }
     }
 
-    fn has(&self, address: usize) -> bool {
+    pub(super) fn has(&self, address: usize) -> bool {
         self.segments.iter().any(|segment| segment.pages.contains(&address))
     }
 
-    fn set(&mut self, is_closed: bool) {
+    pub(super) fn set(&mut self, is_closed: bool) {
         let execution = if is_closed { MprotectFlags::empty() } else { MprotectFlags::EXEC };
         if std::mem::replace(&mut self.is_closed, is_closed) != is_closed {
             self.segments.iter().for_each(|segment| segment.allow(execution));

@@ -13,6 +13,7 @@ mod files;
 mod gates;
 mod generated;
 mod inline_copies;
+pub mod reentry;
 pub mod strict;
 
 pub use files::policy;
@@ -87,7 +88,9 @@ pub fn before_company() {
 
 /// Closes the gates of all that is loaded now. To be called once that has its traps, if there is more than one worker.
 pub fn survey() {
-    if !strict::is_complete() {
+    if strict::is_complete() {
+        reentry::survey();
+    } else {
         gates::replace(files::needing_gates(company::is_in_background()));
     }
 }
@@ -184,6 +187,8 @@ pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
     let register = |name| context.uc_mcontext.gregs[name as usize];
     if register(REG_ERR) & STORE != 0 {
         return gates::has_sealed() && gates::admit_store(register(REG_RIP) as usize, address);
+    } else if register(REG_ERR) & FETCH != 0 && reentry::serve(address) {
+        return true;
     }
     let Some(gate) = (register(REG_ERR) & FETCH != 0).then(|| gates::at(address)).flatten() else {
         return false;

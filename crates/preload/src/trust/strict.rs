@@ -5,7 +5,7 @@
 //! too, was no atomic's value, and is shown together with their first ordered stores. Only an atomic update that was under way could still
 //! be mixed with a plain store to its word, so those are waited for.
 
-use super::gates;
+use super::{gates, reentry};
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, ProcessWide, is_alone};
 use crate::base::stop_with;
@@ -59,6 +59,7 @@ pub(super) fn begin() {
     ordering::begin();
     IS_COMPLETE.set(true);
     gates::remove_files();
+    reentry::survey();
 }
 
 /// Ends a job that cannot be strict, before it runs this code.

@@ -245,6 +245,12 @@ impl Object {
         })
     }
 
+    /// The names of those, and of the functions for which one of its stubs stands in all files.
+    pub fn callable(&self) -> impl Iterator<Item = &'static CStr> {
+        let functions = self.symbols().iter().filter(|it| it.st_value != 0 && it.st_info & 0xF == STT_FUNC);
+        functions.map(|symbol| self.text(symbol.st_name as usize))
+    }
+
     /// The symbols that it defines or uses, each with whether it defines that, and as one for the whole process.
     pub fn names(&self) -> impl Iterator<Item = (&'static CStr, Definition)> {
         self.symbols().iter().map(|symbol| {
