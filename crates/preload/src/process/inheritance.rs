@@ -8,11 +8,12 @@
 
 use crate::base::context::{MAIN, is_alone, me};
 use crate::base::system_call::{SystemCall, borrow};
-use crate::remote;
 use crate::remote::descriptors::{self, is_channel, own_numbers};
 use crate::remote::handover::{Name, Parcel, Parcels, lift};
-use crate::services::output;
+use crate::remote::opened::{Opened, Reopened};
+use crate::remote::{self, parked};
 use crate::services::output::stand_ins::{self, Role};
+use crate::services::output::{self, reopened};
 use libc::{STDERR_FILENO, STDIN_FILENO, c_int};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use std::arch::naked_asm;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
 use std::ptr::null_mut;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicPtr, AtomicU64};
 
@@ -39,6 +41,8 @@ enum Bequest {
     /// The job's output or error, of which every worker has its own descriptor.
     Stream(c_int),
     Null,
+    /// A file on which the program uses record locks. No stand-in could show that the child has tried for one.
+    Locked,
     StandIn(Role),
 }
 
@@ -48,6 +52,7 @@ pub struct Inheritance {
     parcels: Option<(Parcels, Name)>,
     /// Descriptors of this process, and the numbers that each is to have.
     copies: Vec<(Bequest, OwnedFd, Vec<c_int>)>,
+    lent: Vec<(Arc<Reopened>, c_int)>,
     closed: Vec<c_int>,
 }
 
@@ -68,6 +73,7 @@ fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
             Some(stream) if kind.is_file() => Bequest::Stream(stream),
             _ if kind == FileType::CharacterDevice && status.st_rdev == DEV_NULL => Bequest::Null,
             _ if number == STDIN_FILENO => Bequest::StandIn(Role::Input),
+            _ if number > STDERR_FILENO && parked::has_only_record_locks(file) => Bequest::Locked,
             _ if number > STDERR_FILENO => Bequest::StandIn(Role::Others),
             // Both have one stand-in if they lead to one place, which keeps their order.
             _ if fstat(borrow(1)).is_ok_and(|it| it.st_ino == status.st_ino) => {
@@ -125,7 +131,11 @@ impl Inheritance {
                     != output::jobs_inodes()[stream as usize - 1]
         };
         for (number, bequest, identity) in bequests {
+            let reopened = (bequest == Bequest::Locked)
+                .then(|| reopened::lend(remote::try_ask(owner, Opened::here, number)??))
+                .flatten();
             let bequest = match bequest {
+                Bequest::Locked if reopened.is_none() => Bequest::StandIn(Role::Others),
                 Bequest::Stream(stream) if is_replaced(stream) => Bequest::StandIn(Role::Others),
                 _ => bequest,
             };
@@ -142,6 +152,10 @@ impl Inheritance {
                 _ if is_here() => continue,
                 Bequest::Null => {
                     lift(rustix::fs::open(c"/dev/null", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?)?
+                }
+                Bequest::Locked => {
+                    self.lent.extend(reopened.map(|file| (file, number)));
+                    continue;
                 }
                 Bequest::StandIn(role) => stand_ins::make(role)?,
             };
@@ -164,6 +178,7 @@ impl Inheritance {
         for (_, file, numbers) in &self.copies {
             numbers.iter().for_each(|&number| make(libc::SYS_dup2, [file.as_raw_fd(), number, 0]));
         }
+        self.lent.iter().for_each(|(file, number)| make(libc::SYS_dup2, [file.number(), *number, 0]));
         let parcels = std::iter::from_fn(|| self.parcels.as_ref()?.0.next());
         for (file, number) in parcels.flat_map(|parcel| std::iter::from_fn(|| parcel.take())) {
             let file = file.into_raw_fd();

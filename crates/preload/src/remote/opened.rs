@@ -82,7 +82,8 @@ impl Opened {
         OFlags::from_bits_retain(self.mode)
     }
 
-    fn here(descriptor: c_int) -> Option<Self> {
+    /// The same for one of this process's.
+    pub fn here(descriptor: c_int) -> Option<Self> {
         descriptors::regular(descriptor)?;
         let file = borrow(descriptor);
         let flags = fcntl_getfl(file).ok()?;

@@ -4,7 +4,7 @@
 //! carried to `main`, when the child is waited for and whenever its thread synchronises, and from time to time once that has ended. Any other
 //! use stops the job then.
 
-use super::{inodes, print};
+use super::{inodes, print, reopened};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::stop;
 use crate::base::system_call::SystemCall;
@@ -126,6 +126,9 @@ impl StandIn {
 
 /// The next use of any of this process's. It forgets those that no child has any more.
 fn next_use((): ()) -> Option<(Role, ByteBuf)> {
+    if reopened::are_misused() {
+        return Some((Role::Others, ByteBuf::new()));
+    }
     STAND_INS.with(|all| {
         let mut found = None;
         all.retain_mut(|stand_in| {
@@ -152,7 +155,7 @@ fn next_use((): ()) -> Option<(Role, ByteBuf)> {
 
 /// Acts on what the children of a worker have done with their stand-ins.
 pub fn attend_to(parent: WorkerId) {
-    if parent == me() && !HAS_ANY.get() {
+    if parent == me() && !HAS_ANY.get() && !reopened::are_any() {
         return;
     }
     let next = move || runtime::on_private_stack(move || remote::try_ask(parent, next_use, ()).flatten());
