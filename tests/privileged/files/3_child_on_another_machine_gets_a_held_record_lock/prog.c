@@ -11,5 +11,8 @@ int main(int argc, char **argv) {
     long winners = 0;
     for (int i = 0; i < 3; i++) threads[i] = spawn(try, 0);
     for (int i = 0; i < 3; i++) winners += join(threads[i]);
-    ANSWER(!winners, "%ld of 3 children got a lock that was held", winners);
+    NEED(!lockf(9, F_ULOCK, 0));
+    long later = 0;
+    for (int i = 0; i < 3; i++) later += join(spawn(try, 0));
+    ANSWER(!winners && later == 3, "%ld of 3 children got a lock that was held, and %ld one that was free", winners, later);
 }
