@@ -350,6 +350,24 @@ fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
 fn threads_start_though_the_loaders_cache_has_grown() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/later_threads.c", &["-Wl,--no-as-needed", "-lm", "-lresolv"]);
+    grow_the_cache_between_threads(&sandbox);
+}
+
+#[test]
+fn the_loaders_cache_moves_no_library_that_cannot_be_preloaded() {
+    for (folder, tags) in [("my solver", "enable"), ("solver", "disable")] {
+        let sandbox = Sandbox::new();
+        let flags = format!("-Wl,--no-as-needed,--{tags}-new-dtags,-rpath,$PWD -lm -lresolv");
+        let build =
+            format!("mkdir '{folder}' && $CC -shared -xc /dev/null -o '{folder}/libsolver.so' {flags}");
+        sandbox.shell(&build).finish().success();
+        let search = format!("-Wl,--no-as-needed,-L,{0},-rpath,{0}", sandbox.path(folder).display());
+        sandbox.compile("tests/programs/libraries/later_threads.c", &[&search, "-lsolver"]);
+        grow_the_cache_between_threads(&sandbox);
+    }
+}
+
+fn grow_the_cache_between_threads(sandbox: &Sandbox) {
     let mount = "cp /etc/ld.so.cache cache && mount --bind cache /etc/ld.so.cache";
     let job = sandbox.shell(&format!(
         "exec unshare -cm --keep-caps sh -c '{mount} && exec ./lockclock run -- ./later_threads'"

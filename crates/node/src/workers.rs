@@ -17,7 +17,7 @@ use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Taker, Wanted};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
-use lockclock_sys::process::Process;
+use lockclock_sys::process::{Preamble, Process};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::tasks;
 use lockclock_sys::user_signal::{Mark, UserSignal};
@@ -106,7 +106,7 @@ pub struct Workers {
     workers: FxHashMap<WorkerId, Worker>,
     lines: FxHashMap<LineId, WorkerId>,
     /// To and from the thread that starts processes, so that a slow `exec` never holds up the node.
-    to_start: Sender<(WorkerId, Plug, Option<u64>)>,
+    to_start: Sender<(WorkerId, Plug, Option<Preamble>)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     /// Has that thread wait no longer for a free process.
     stops_starter: Arc<AtomicBool>,
@@ -149,7 +149,7 @@ impl Workers {
         }
         let bell = switchboard.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
-        let (to_start, requests) = mpsc::channel::<(WorkerId, Plug, Option<u64>)>();
+        let (to_start, requests) = mpsc::channel::<(WorkerId, Plug, Option<Preamble>)>();
         let (results, started) = mpsc::channel();
         let stops_starter = Arc::<AtomicBool>::default();
         let is_stopping = stops_starter.clone();
@@ -159,8 +159,8 @@ impl Workers {
                 lockclock_sys::process::never_preempt();
             }
             let mut has_waited_in_vain = false;
-            for (worker, plug, guard) in requests {
-                let start = || program.start(worker, &plug, guard);
+            for (worker, plug, preamble) in requests {
+                let start = || program.start(worker, &plug, preamble);
                 let start_unless_stopping = || match start() {
                     Err(error) if !is_stopping.load(Relaxed) => Err(error),
                     last => Ok(last),
@@ -248,8 +248,8 @@ impl Workers {
             },
         );
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
-        let guard = welcome.start.first_chunk().copied().map(u64::from_le_bytes);
-        self.to_start.send((welcome.worker, plug, guard)).map_err(io::Error::other)
+        let preamble = postcard::from_bytes(&welcome.start).ok();
+        self.to_start.send((welcome.worker, plug, preamble)).map_err(io::Error::other)
     }
 
     /// A worker that now runs, with its process id, or that could not be started and is forgotten.

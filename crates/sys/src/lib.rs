@@ -14,6 +14,7 @@ pub mod file_locks;
 pub mod futex;
 pub mod holds;
 pub mod image;
+pub mod loading;
 pub mod pages;
 pub mod platform;
 pub mod process;

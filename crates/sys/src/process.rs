@@ -4,6 +4,7 @@
 //! and then makes each of the node's pages fault once. Here the child borrows the caller's memory until
 //! it calls `execve`, and only the calling thread waits.
 
+use crate::loading::{Steering, Traced};
 use crate::user_signal;
 use rustix::fs::Mode;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
@@ -11,16 +12,17 @@ use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_proc
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::io;
+use std::io::{self, Read, Write};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 
 /// Set for the workers of a threads program, whose library then takes over from `main`.
 pub const THREADS_VARIABLE: &str = "LOCKCLOCK_THREADS";
 /// Gives a thread's worker the program's pointer guard, which it needs before libc starts, and so before it can be welcomed.
 pub const GUARD_VARIABLE: &str = "LOCKCLOCK_POINTER_GUARD";
-/// That is the number in so many first bytes of what the thread is to start with.
+/// The length of that number.
 pub const GUARD_BYTES: usize = 8;
 /// The number of the job's real machines.
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
@@ -41,6 +43,15 @@ pub const LINKED_SEPARATOR: &str = " :: ";
 pub fn without_linked(preloaded: &[u8]) -> &[u8] {
     let end = preloaded.windows(LINKED_SEPARATOR.len()).rposition(|it| it == LINKED_SEPARATOR.as_bytes());
     &preloaded[..end.unwrap_or(preloaded.len())]
+}
+
+/// How what a thread is to start with begins. Its node reads this much, since the process needs it before it can be welcomed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Preamble {
+    /// For [`GUARD_VARIABLE`].
+    pub pointer_guard: [u8; GUARD_BYTES],
+    /// [That length](crate::loading::cache_bytes), when `main` was loaded.
+    pub cache_bytes: u64,
 }
 
 const CHILD_STACK_BYTES: usize = 64 << 10;
@@ -67,6 +78,8 @@ pub struct Recipe<'a> {
     pub attributes: Option<Attributes>,
     /// The id that it is to have, if that is free and the caller has the privilege.
     pub id: Option<libc::pid_t>,
+    /// What its loader is to find, if not what is there.
+    pub steering: Option<Steering>,
 }
 
 /// The limits that users set for their programs' sake. Those on memory, time and processes are left out: a login node's are often small
@@ -141,6 +154,8 @@ impl Process {
 struct Birth<'a> {
     recipe: &'a Recipe<'a>,
     parent: Pid,
+    /// It sends its id there, and waits for a byte.
+    tracer: Option<&'a UnixStream>,
     arguments: Vec<*const c_char>,
     environment: Vec<*const c_char>,
     error: Option<io::Error>,
@@ -157,8 +172,27 @@ fn checked(result: c_int) -> io::Result<c_int> {
 impl Recipe<'_> {
     /// Returns once the program has replaced the child, or has failed to.
     pub fn start(&self) -> io::Result<Process> {
+        let Some(steering) = &self.steering else { return self.start_for(None) };
+        let (mut tracers_end, childs_end) = UnixStream::pair()?;
+        let trace = move || {
+            let mut id = [0; size_of::<libc::pid_t>()];
+            tracers_end.read_exact(&mut id)?;
+            let child = Traced::seize(libc::pid_t::from_ne_bytes(id));
+            tracers_end.write_all(&[0])?;
+            child.and_then(|child| child.await_exec().and_then(|()| steering.steer(&child)))
+        };
+        // This thread sleeps until the `execve`, so it could not pass on a signal that stopped the child before.
+        std::thread::scope(|scope| {
+            std::thread::Builder::new().name("tracer".into()).spawn_scoped(scope, trace)?;
+            let process = self.start_for(Some(&childs_end));
+            drop(childs_end);
+            process
+        })
+    }
+
+    fn start_for(&self, tracer: Option<&UnixStream>) -> io::Result<Process> {
         let (arguments, environment) = (pointers(self.arguments), pointers(self.environment));
-        let mut birth = Birth { recipe: self, parent: getpid(), arguments, environment, error: None };
+        let mut birth = Birth { recipe: self, parent: getpid(), tracer, arguments, environment, error: None };
         let mut stack = Box::<[u128]>::new_uninit_slice(CHILD_STACK_BYTES / size_of::<u128>());
         let stack = stack.as_mut_ptr_range();
         let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_PIDFD | libc::SIGCHLD;
@@ -256,6 +290,10 @@ impl Birth<'_> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         if getppid() != Some(self.parent) {
             return Err(Errno::SRCH.into());
+        }
+        if let Some(mut tracer) = self.tracer {
+            tracer.write_all(&getpid().as_raw_pid().to_ne_bytes())?;
+            tracer.read_exact(&mut [0])?;
         }
         if let Some(attributes) = recipe.attributes {
             attributes.adopt()?;

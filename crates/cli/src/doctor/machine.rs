@@ -54,6 +54,7 @@ fn processes() -> Finding {
             blocks_user_signals: false,
             attributes: None,
             id: None,
+            steering: None,
             path: &path,
             arguments: &arguments,
             environment: &[],

@@ -12,8 +12,9 @@ use lockclock_marking::policy::Policy;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
+use lockclock_sys::loading::{self, Steering};
 use lockclock_sys::process::{
-    Attributes, GUARD_VARIABLE, LINKED_SEPARATOR, Layout, Process, Recipe, THREADS_VARIABLE,
+    Attributes, GUARD_VARIABLE, LINKED_SEPARATOR, Layout, Preamble, Process, Recipe, THREADS_VARIABLE,
 };
 use pinned::Pinned;
 use rustix::fs::Access;
@@ -119,15 +120,39 @@ pub(crate) fn builds(program: &OsStr, mode: Mode) -> [[u8; 8]; 2] {
 pub struct Program {
     path: CString,
     arguments: Vec<CString>,
-    environment: Vec<CString>,
+    environment: Environment,
     /// Those of the workers that have first run under other commands, with their other attributes.
-    inherited: Vec<(Vec<WorkerId>, Vec<CString>, Attributes)>,
+    inherited: Vec<(Vec<WorkerId>, Environment, Attributes)>,
     mains_id: Option<i32>,
     layout: Layout,
     /// Of a threads program, whose workers start at any time.
     executable: Option<Pinned>,
     library: Option<Pinned>,
     pub(crate) is_rank: bool,
+}
+
+/// A worker's variables, and the libraries that they lead to.
+struct Environment {
+    entries: Vec<CString>,
+    libraries: Libraries,
+}
+
+/// Those that a threads program was linked with when this node started.
+#[derive(Default)]
+struct Libraries {
+    files: Vec<Pinned>,
+    /// Whether some are not preloaded, so that the loader's cache may move them.
+    follow_cache: bool,
+}
+
+impl Libraries {
+    /// What it takes for a new thread to have the same files as `main`, at the same addresses.
+    fn steering(&self, Preamble { cache_bytes, .. }: Preamble) -> Steering {
+        Steering {
+            substitutes: self.files.iter().flat_map(Pinned::substitutes).collect(),
+            cache_bytes: (self.follow_cache && cache_bytes != loading::cache_bytes()).then_some(cache_bytes),
+        }
+    }
 }
 
 fn c_string(text: impl AsRef<OsStr>) -> CString {
@@ -177,20 +202,27 @@ fn preloads(mode: Mode) -> bool {
 
 /// Has the program's libraries preloaded, in their usual order. The loader then maps them before its cache, whose length differs between
 /// machines and grows with each package, and would move them.
-fn preload_linked(program: &Path, variables: &mut BTreeMap<OsString, OsString>) -> Result<(), ProgramError> {
+fn preload_linked(
+    program: &Path,
+    variables: &mut BTreeMap<OsString, OsString>,
+) -> Result<Libraries, ProgramError> {
     let libraries = linked_libraries(program, &*variables)
         .map_err(|error| ProgramError::Unlisted(program.into(), error))?;
     // The loader must search for one that cannot be named here, and so for all that follow it.
     let paths = Vec::from_iter(libraries.into_iter().map_while(|library| match library {
-        Linked::Found(path) => {
-            Some(path).filter(|it| !it.as_os_str().as_bytes().iter().any(|byte| b": $".contains(byte)))
-        }
+        Linked::Found(path) => Some(path),
         Linked::Missing(_) => None,
     }));
-    let paths = paths[..linked::count_independent(program, &paths)].iter().map(|it| it.as_os_str());
+    let can_be_named =
+        |path: &&PathBuf| !path.as_os_str().as_bytes().iter().any(|byte| b": $".contains(byte));
+    let count = linked::count_independent(program, &paths[..paths.iter().take_while(can_be_named).count()]);
+    let preloaded = Vec::from_iter(paths[..count].iter().map(|it| it.as_os_str()));
     let list = variables.entry(PRELOAD_VARIABLE.into()).or_default();
-    list.extend([LINKED_SEPARATOR.into(), Vec::from_iter(paths).join(OsStr::new(":"))]);
-    Ok(())
+    list.extend([LINKED_SEPARATOR.into(), preloaded.join(OsStr::new(":"))]);
+    Ok(Libraries {
+        files: paths.iter().filter_map(|it| Pinned::open(it)).collect(),
+        follow_cache: count < paths.len(),
+    })
 }
 
 /// What a worker is given, if its user has these variables.
@@ -199,7 +231,7 @@ fn environment(
     mut variables: BTreeMap<OsString, OsString>,
     mode: Mode,
     policy: &Policy,
-) -> Result<Vec<CString>, ProgramError> {
+) -> Result<Environment, ProgramError> {
     let (threads, preloads) = (mode == Mode::Threads, preloads(mode));
     variables.insert(Policy::VARIABLE.into(), policy.encode().into());
     let mut add = |name: &str, ours: &Path, is_first: bool| {
@@ -230,14 +262,12 @@ fn environment(
         Err(error) if preloads => return Err(error),
         Err(_) => {}
     }
-    if threads {
-        preload_linked(program, &mut variables)?;
-    }
+    let libraries = if threads { preload_linked(program, &mut variables)? } else { Libraries::default() };
     if threads && std::fs::metadata("/proc/self/fd/1").is_ok_and(|it| it.is_file()) {
         variables.insert(FORTRAN_STREAMS_VARIABLE.into(), "y".into());
     }
     let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
-    Ok(variables.into_iter().map(entry).collect())
+    Ok(Environment { entries: variables.into_iter().map(entry).collect(), libraries })
 }
 
 impl Program {
@@ -277,11 +307,17 @@ impl Program {
     }
 
     /// Starts one worker. Only the first gets the job's input.
-    pub(crate) fn start(&self, worker: WorkerId, plug: &Plug, guard: Option<u64>) -> io::Result<Process> {
+    pub(crate) fn start(
+        &self,
+        worker: WorkerId,
+        plug: &Plug,
+        preamble: Option<Preamble>,
+    ) -> io::Result<Process> {
         let model = if self.is_rank { worker } else { WorkerId(0) };
         let inherited = self.inherited.iter().find(|it| it.0.contains(&model));
-        let mut environment =
-            [&inherited.map_or(&self.environment, |it| &it.1)[..], &[c_string(plug.variable())]].concat();
+        let Environment { entries, libraries } = inherited.map_or(&self.environment, |it| &it.1);
+        let mut environment = [&entries[..], &[c_string(plug.variable())]].concat();
+        let guard = preamble.map(|it| u64::from_le_bytes(it.pointer_guard));
         environment.extend(guard.map(|guard| c_string(format!("{GUARD_VARIABLE}={guard}"))));
         let substitute =
             |file: &Option<Pinned>| file.as_ref().filter(|_| worker != WorkerId(0))?.substitute();
@@ -300,6 +336,7 @@ impl Program {
             layout: self.layout,
             attributes: inherited.map(|it| it.2),
             id: self.mains_id.filter(|_| worker == WorkerId(0)),
+            steering: preamble.map(|it| libraries.steering(it)).filter(Steering::is_needed),
             // Until a thread has its creator's mask and handlers, one that is sent to every process would kill it.
             blocks_user_signals: !self.is_rank && worker != WorkerId(0),
         };

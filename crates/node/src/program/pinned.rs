@@ -23,6 +23,15 @@ impl Pinned {
         if fs::metadata(&self.path).map(identity).ok() == Some(identity(self.file.metadata().ok()?)) {
             return None;
         }
-        Some(fs::canonicalize("/proc/self/fd").ok()?.join(self.file.as_raw_fd().to_string()))
+        let name = fs::canonicalize("/proc/self/fd").ok()?.join(self.file.as_raw_fd().to_string());
+        // NFS keeps no file that another machine has removed.
+        File::open(&name).is_ok().then_some(name)
+    }
+
+    /// What a loader must be given in the place of its path, and of its folder if that has gone, which would not be searched.
+    pub fn substitutes(&self) -> Vec<(PathBuf, PathBuf)> {
+        let Some(name) = self.substitute() else { return Vec::new() };
+        let folder = self.path.parent().filter(|it| !it.as_os_str().is_empty() && !it.exists());
+        folder.map(|it| (it.into(), "/".into())).into_iter().chain([(self.path.clone(), name)]).collect()
     }
 }

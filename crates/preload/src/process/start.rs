@@ -30,6 +30,7 @@ interposers! {
             return real(main, count, arguments, construct, destruct, unload, stack_end);
         }
         Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
+        lockclock_sys::loading::finish();
         crate::trust::policy();
         dispatch::choose(handler::handle);
         let main = if is_set(THREADS_VARIABLE) { become_worker } else { rank::main };
@@ -58,7 +59,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         Launch::of_main(run_main, arguments.cast())
     } else {
         THREADED.set(true);
-        postcard::from_bytes(&welcome.start).expect("the same library wrote it")
+        Launch::receive(&welcome.start)
     };
     check_files(&launch.files);
     hide_from_children();

@@ -14,21 +14,24 @@ use crate::trust::company::{self, Role};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
-use lockclock_sys::process::GUARD_BYTES;
+use lockclock_sys::process::Preamble;
 use serde::{Deserialize, Serialize};
 use std::mem::MaybeUninit;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 unsafe extern "C" {
     fn pthread_attr_getdetachstate(attributes: *const pthread_attr_t, state: *mut c_int) -> c_int;
     fn pthread_attr_getsigmask_np(attributes: *const pthread_attr_t, set: *mut libc::sigset_t) -> c_int;
 }
 
+static MAINS_CACHE_BYTES: OnceLock<u64> = OnceLock::new();
+
 /// All that a worker needs to become a thread.
 #[derive(Serialize, Deserialize)]
 pub struct Launch {
-    /// It comes first, since the node passes it on in [a variable](lockclock_sys::process::GUARD_VARIABLE).
-    pointer_guard: [u8; GUARD_BYTES],
+    /// It comes first, since the node reads it.
+    preamble: Preamble,
     pub canary: u64,
     pub routine: usize,
     pub argument: usize,
@@ -49,7 +52,10 @@ impl Launch {
         let (routine, argument, files) = (routine as usize, argument.addr(), program().files.clone());
         let (handle, blocked) = (handles::MAINS, Signals::blocked());
         Self {
-            pointer_guard: guards::pointer_guard(),
+            preamble: Preamble {
+                pointer_guard: guards::pointer_guard(),
+                cache_bytes: *MAINS_CACHE_BYTES.get_or_init(lockclock_sys::loading::cache_bytes),
+            },
             canary: guards::canary(),
             routine,
             argument,
@@ -67,6 +73,13 @@ impl Launch {
     /// What the program asked for, and the runtime's share.
     pub fn whole_stack_bytes(&self) -> usize {
         self.stack_bytes.saturating_add(stack::extra_bytes())
+    }
+
+    /// This thread's, as its creator has written it.
+    pub fn receive(bytes: &[u8]) -> Self {
+        let launch: Self = postcard::from_bytes(bytes).expect("the same library wrote it");
+        MAINS_CACHE_BYTES.get_or_init(|| launch.preamble.cache_bytes);
+        launch
     }
 
     pub fn of_main(routine: Routine, argument: *mut c_void) -> Self {
