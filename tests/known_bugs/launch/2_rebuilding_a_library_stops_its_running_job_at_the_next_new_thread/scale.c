@@ -1,1 +1,0 @@
-int scale(void) { return SCALE; }

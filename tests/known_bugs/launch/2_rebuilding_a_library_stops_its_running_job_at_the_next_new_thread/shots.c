@@ -1,1 +1,0 @@
-../../../programs/threads/two_shots.c

@@ -1,1 +1,0 @@
-../../../programs/libraries/later_threads.c
