@@ -337,6 +337,15 @@ fn a_linked_library_may_have_its_own_cpp_runtime() {
 }
 
 #[test]
+fn fftws_own_threads_run_a_plan_with_two_parallel_levels() {
+    if has_libraries(&["fftw3f", "fftw3f_threads"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/fftws_threads.c", &["-lfftw3f_threads", "-lfftw3f", "-lm"]);
+        assert_eq!(sandbox.run("run --workers-per-node 2 -- ./fftws_threads").success(), "RIGHT spectrum\n");
+    }
+}
+
+#[test]
 fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/closing_children.c", &["-fopenmp"]);

@@ -34,6 +34,8 @@ mod rebuilt;
 mod refused_calls;
 #[path = "threads/signals.rs"]
 mod signals;
+#[path = "threads/stacks.rs"]
+mod stacks;
 
 use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;

@@ -69,7 +69,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     // SAFETY: the kernel passes both, and an address with every fault.
     let (info, address, access) = unsafe { (&mut *info, (*info).si_addr(), access(&*context.cast())) };
     let was_sent = info.si_code <= 0;
-    let ours = !was_sent && is_shared(address.addr());
+    let ours = !was_sent && is_shared(address.addr()) && !super::is_withdrawn(address.addr());
     let (true, Some(access)) = (ours, access) else {
         // SAFETY: as above.
         step::end(unsafe { &mut *context.cast() });

@@ -78,8 +78,10 @@ pub use signals::{
     may_be_in_handler, note_programs_stack, on_crash, on_exhaustion, on_own_crash, pass_on_sigsys,
     reserve_signal, signals_relayed, take_handled,
 };
-pub use site::{note_allocation, note_region};
-pub use space::{is_beyond_kernel, is_shared, map_on_demand, overlaps_shared, shared_ranges};
+pub use site::{note_allocation, note_region, without_unwinding};
+pub use space::{
+    is_beyond_kernel, is_shared, is_withdrawn, map_on_demand, overlaps_shared, shared_ranges, withdraw,
+};
 pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, keeps_faults, may_fault, on_private_stack};
 pub use step::is_held_back;

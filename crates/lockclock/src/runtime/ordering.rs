@@ -170,6 +170,15 @@ fn show_and_cede() {
     });
 }
 
+/// For another thread of the worker's process: returns once the stores that the worker has made so far have been shown.
+pub fn await_showing() {
+    let turn = || (TURN_ENDS.load(Relaxed) != 0).then(|| TURN_BEGAN.load(Relaxed));
+    let first = turn();
+    while is_on() && (HAS_EARLIER.load(Relaxed) || first.is_some() && turn() == first) {
+        std::thread::sleep(std::time::Duration::from_nanos(SHORTEST_TURN_NANOSECONDS));
+    }
+}
+
 /// Has `send` pass on what must be out before any store is seen, since each could be a flag. It is told whether the thread may be
 /// anywhere in the program, and not at a call or a system call.
 pub fn before_showing(send: fn(bool)) {

@@ -4,6 +4,7 @@ use super::hints::{caller, is_profiled};
 use super::marks::Origin;
 use super::notes::note_at;
 use super::pause;
+use super::space::is_stack_withdrawn;
 use super::state::may_fault;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::caller::Code;
@@ -51,14 +52,15 @@ pub(super) fn locate(guess: usize) -> Option<Code> {
 
 /// The program's innermost frames.
 pub(super) fn callers<const N: usize>() -> [Option<Code>; N] {
-    if !may_fault() || MUST_NOT_UNWIND.load(Relaxed) {
+    // A fault on a withdrawn stack is served by calls, which would come here again.
+    if !may_fault() || MUST_NOT_UNWIND.load(Relaxed) || is_stack_withdrawn() {
         return [None; N];
     }
     without_unwinding(|| pause::forbidden(Code::callers))
 }
 
 /// Runs `work`, whose calls and faults do not look for their place on the stack.
-pub(super) fn without_unwinding<R>(work: impl FnOnce() -> R) -> R {
+pub fn without_unwinding<R>(work: impl FnOnce() -> R) -> R {
     let before = MUST_NOT_UNWIND.swap(true, Relaxed);
     let result = work();
     MUST_NOT_UNWIND.store(before, Relaxed);

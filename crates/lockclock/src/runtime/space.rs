@@ -9,6 +9,7 @@ const MAX_RANGES: usize = 1 << 16;
 
 static RANGES: [[AtomicUsize; 2]; MAX_RANGES] = [const { [const { AtomicUsize::new(0) }; 2] }; MAX_RANGES];
 static ON_DEMAND: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+static WITHDRAWN: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 static COUNT: AtomicUsize = AtomicUsize::new(0);
 
 /// The job's address space is known to have been dealt out up to here.
@@ -44,6 +45,21 @@ pub fn map_on_demand(range: Range<usize>) {
     ON_DEMAND[1].store(range.end, Release);
 }
 
+/// Has faults on the worker's [stack](super::claim_stack) count as [real ones](super::on_real_fault) until that is shared. Any thread may say so.
+pub fn withdraw(stack: &Range<usize>) {
+    WITHDRAWN[0].store(stack.start, Release);
+    WITHDRAWN[1].store(stack.end, Release);
+}
+
+/// Whether that holds for `address` now.
+pub fn is_withdrawn(address: usize) -> bool {
+    address < WITHDRAWN[1].load(Acquire) && WITHDRAWN[0].load(Acquire) <= address
+}
+
+pub(super) fn is_stack_withdrawn() -> bool {
+    WITHDRAWN[1].load(Acquire) != 0
+}
+
 /// All shared addresses. The ranges may overlap.
 pub fn shared_ranges() -> impl Iterator<Item = Range<usize>> {
     RANGES[..COUNT.load(Acquire)].iter().map(|[low, high]| low.load(Acquire)..high.load(Acquire))
@@ -56,6 +72,9 @@ pub(super) fn add(range: &Range<usize>) {
     low.store(range.start, Release);
     high.store(range.end, Release);
     COUNT.store(count + 1, Release);
+    if is_withdrawn(range.start) {
+        WITHDRAWN[1].store(0, Release);
+    }
 }
 
 /// For a forked child, which is no part of the job.

@@ -34,6 +34,7 @@ pub use sites::{Found, is_libatomics};
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{commons, iostreams, layout};
+use crate::services::stacks;
 use crate::services::{output, thread_locals};
 use crate::synchronisation::{self, locked};
 use execute::Registers;
@@ -122,7 +123,12 @@ fn is_jobs(word: usize) -> bool {
         // SAFETY: the program was about to use the word.
         unsafe { (word as *const u8).read_volatile() };
     }
-    is_worker() && runtime::is_shared(word) && !is_still_private(word)
+    stacks::reach(word);
+    let stays_private = || {
+        stacks::pin();
+        is_still_private(word)
+    };
+    is_worker() && runtime::is_shared(word) && !(is_still_private(word) && stays_private())
 }
 
 /// Atomics of different widths that overlap take the same lock. Its address is odd, so that it is not the name of a mutex that lies beside the word.

@@ -33,6 +33,8 @@ static OWN: OnceLock<Own> = OnceLock::new();
 pub struct Own {
     site: Site,
     stack_area: Range<usize>,
+    /// Whether another thread may have had its stack there.
+    pub may_be_inherited: bool,
 }
 
 impl Own {
@@ -68,29 +70,29 @@ pub fn choose(stack_bytes: usize, lenders: &[Range<usize>], has_files: fn(Worker
             })
         }
     };
-    let stack_area = if stack_bytes <= site.stack_area().len() {
-        site.stack_area()
+    let (stack_area, may_be_inherited) = if stack_bytes <= site.stack_area().len() {
+        (site.stack_area(), me().0 as usize > arenas)
     } else {
         take_large(stack_bytes, is_clear).unwrap_or_else(|| {
             stop(format_args!("has no room for a stack of {stack_bytes} bytes; ask for a smaller one"))
         })
     };
-    OWN.get_or_init(|| Own { site, stack_area });
+    OWN.get_or_init(|| Own { site, stack_area, may_be_inherited });
 }
 
-/// Room for a stack that no arena can hold: fresh while there is any, and then that of a thread which has ended.
-fn take_large(bytes: usize, is_clear: impl Fn(Range<usize>) -> bool) -> Option<Range<usize>> {
+/// Room for a stack that no arena can hold: fresh while there is any, and then that of a thread which has ended, which it tells.
+fn take_large(bytes: usize, is_clear: impl Fn(Range<usize>) -> bool) -> Option<(Range<usize>, bool)> {
     let room = bytes.checked_add(GAP_BYTES)?.checked_next_multiple_of(GAP_BYTES)?;
     LARGE.with(|large| {
         let start = large.last().map_or(LARGE_STACKS.start, |&(_, end, _)| end);
         if room <= LARGE_STACKS.end - start && large.try_push((start, start + room, me())).is_ok() {
-            return Some(start..start + room);
+            return Some((start..start + room, false));
         }
         let (start, end, tenant) = large.iter_mut().find(|&&mut (start, end, tenant)| {
             end - start >= room && is_clear(start..end) && has_left(tenant)
         })?;
         *tenant = me();
-        Some(*start..*end)
+        Some((*start..*end, true))
     })
 }
 
@@ -101,8 +103,11 @@ pub fn keep() {
     }
 }
 
-/// The worker whose arena holds this address.
+/// The worker whose arena or large stack holds this address.
 pub fn tenant_at(address: usize) -> WorkerId {
+    if LARGE_STACKS.contains(&address) {
+        return LARGE.with(|large| large.iter().find(|it| address < it.1).map_or(MAIN, |it| it.2));
+    }
     let Site::Thread(index) = Site::around(address) else { return MAIN };
     HEIRS.with(|heirs| tenant(heirs, index))
 }

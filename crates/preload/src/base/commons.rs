@@ -77,6 +77,7 @@ pub enum Place {
     StandardError,
     AffinityFormat,
     Provisos,
+    Stacks,
 }
 
 impl Place {

@@ -1,14 +1,14 @@
 //! The stack of the program's thread.
 //!
 //! Threads are commonly handed pointers into their creator's stack, so a stack is shared from its thread's
-//! first `pthread_create`. Until then it costs nothing. Locks on it are the job's from the start, since one
+//! first `pthread_create`, or a stranger's first use. Until then it costs nothing. Locks on it are the job's from the start, since one
 //! may be held at that moment. So is the depth of `main`'s, where Fortran keeps whole arrays that would have to be copied.
 //!
 //! That first creation may come within a section, in a job that outlives the thread. What the stack held before the section
 //! must not be discarded or held back with it, so such a thread keeps a copy of its frames as each section begins.
 
 use super::commons::Place;
-use super::context::{MAIN, Solo, me};
+use super::context::{Flag, MAIN, Solo, me};
 use super::snapshot::Snapshot;
 use super::{arenas, image, layout, stop};
 use lockclock::runtime;
@@ -33,7 +33,7 @@ const RUNTIMES_BYTES: usize = 1 << 20;
 struct Stacks {
     /// The part of this thread's that holds the program's frames. libc keeps thread-local data above it.
     own: Range<usize>,
-    /// Where the part that is still private begins.
+    /// Where the part begins that is private at first.
     private_from: usize,
     /// How much of it was in use when it was first lent.
     copied: usize,
@@ -43,6 +43,20 @@ struct Stacks {
 }
 
 static STACKS: Solo<Stacks> = Solo::new();
+/// Whether all of this thread's is shared. A fault may make it so while [`STACKS`] is in use.
+static IS_SHARED: Flag = Flag::new();
+
+impl Stacks {
+    /// The part of this thread's that no other can reach yet.
+    fn private(&self) -> Range<usize> {
+        (if IS_SHARED.get() { self.own.end } else { self.private_from })..self.own.end
+    }
+}
+
+/// To be told once shared pages have taken the place of this thread's private ones.
+pub fn note_shared() {
+    IS_SHARED.set(true);
+}
 
 /// What a stack needs beyond the program's frames. libc takes a thread's thread-local data out of it, which it would not for a real `main`.
 pub fn extra_bytes() -> usize {
@@ -118,13 +132,12 @@ pub fn is_own(address: usize) -> bool {
 
 /// The part of this thread's stack that is for the program's frames, and where the part of that which is still private begins.
 pub fn own() -> (Range<usize>, usize) {
-    STACKS.with(|stacks| (stacks.own.clone(), stacks.private_from))
+    STACKS.with(|stacks| (stacks.own.clone(), stacks.private().start))
 }
 
 /// Whether `address` is on this thread's stack, and no other thread can reach it yet.
 pub fn is_still_private(address: usize) -> bool {
-    layout::arena_use(address).is_some()
-        && STACKS.with(|stacks| (stacks.private_from..stacks.own.end).contains(&address))
+    layout::arena_use(address).is_some() && STACKS.with(|stacks| stacks.private().contains(&address))
 }
 
 /// To be told of each call that the program's synchronisation makes. An inner unlock saves the outer sections' frames too,
@@ -139,7 +152,7 @@ pub fn before(call: &Call) {
     if !runtime::welcome().job.outlives(me()) {
         return;
     }
-    let private = STACKS.with(|stacks| stacks.private_from..stacks.own.end);
+    let private = STACKS.with(|stacks| stacks.private());
     if !private.is_empty() && is_edge(runtime::inspect(|worker| worker.held().count())) {
         let pointer = lockclock_sys::stack::pointer();
         let pointer = if private.contains(&pointer) { pointer } else { private.end };
@@ -150,14 +163,13 @@ pub fn before(call: &Call) {
 
 /// Shares this thread's stack, and gives all the stacks that a thread which it creates can reach.
 pub fn lend() -> Vec<Range<usize>> {
-    let (own, from, mut lenders) = STACKS.with(|stacks| {
-        let from = std::mem::replace(&mut stacks.private_from, stacks.own.end);
-        (stacks.own.clone(), from, stacks.lenders.clone())
-    });
+    let (own, from, mut lenders) =
+        STACKS.with(|stacks| (stacks.own.clone(), stacks.private().start, stacks.lenders.clone()));
+    note_shared();
     if from < own.end {
         let (whole, pointer) = (from..own.end, lockclock_sys::stack::pointer());
         let share = move || {
-            let used = lowest_used(&whole, pointer)..whole.end;
+            let used = lowest_used(&whole, Some(pointer))..whole.end;
             let copied = used.len();
             let saved = STACKS.with(|stacks| stacks.saved.take());
             let may_be_discarded = runtime::welcome().job.outlives(me())
@@ -178,12 +190,12 @@ pub fn lend() -> Vec<Range<usize>> {
 
 /// The lowest page of a private stack that may hold a live frame. The stack pointer does not tell, if the thread is running
 /// a coroutine. That may lie in the heap, or in a local array with other frames below it.
-fn lowest_used(stack: &Range<usize>, pointer: usize) -> usize {
-    // SAFETY: the stack is mapped, and nothing runs on it.
+pub fn lowest_used(stack: &Range<usize>, pointer: Option<usize>) -> usize {
+    // SAFETY: the stack is mapped, and nothing stores to it.
     let is_used = |&page: &usize| unsafe { *(page as *const [u8; PAGE_SIZE]) != [0; PAGE_SIZE] };
-    if !stack.contains(&pointer) {
+    let Some(pointer) = pointer.filter(|it| stack.contains(it)) else {
         return stack.clone().step_by(PAGE_SIZE).find(is_used).unwrap_or(stack.end);
-    }
+    };
     // A huge page makes far more resident than has been used.
     let lowest = resident_pages(stack).find(is_used).unwrap_or(stack.end);
     lowest.min(pointer - FRAME_SLACK).max(stack.start)
@@ -201,9 +213,8 @@ pub fn resident_pages(pages: &Range<usize>) -> impl Iterator<Item = usize> + use
 /// The stack of a thread that is ending, if it has been shared and is worth giving back. With it go the pages on either side,
 /// for which its node may have made memory ready.
 pub fn lent() -> Option<Range<usize>> {
-    let (own, copied) = STACKS.with(|stacks| {
-        (stacks.private_from == stacks.own.end).then(|| (stacks.own.clone(), stacks.copied))
-    })?;
+    let (own, copied) =
+        STACKS.with(|stacks| stacks.private().is_empty().then(|| (stacks.own.clone(), stacks.copied)))?;
     let pages = Address(own.start as u64).page()..Address(own.end as u64).page();
     let touched: u64 =
         runtime::inspect(move |worker| worker.touched(pages).iter().map(|run| run.end.0 - run.start.0).sum());

@@ -22,6 +22,7 @@ use crate::base::context::in_program;
 use crate::base::layout;
 use crate::libraries::reach;
 use crate::services::mappings::{self, outsiders};
+use crate::services::stacks;
 use lockclock::runtime;
 use lockclock_memory::Address;
 
@@ -29,6 +30,7 @@ use lockclock_memory::Address;
 fn is_shared<T>(object: *const T) -> bool {
     reach(object.addr());
     mappings::reach(object.addr());
+    stacks::reach(object.addr());
     runtime::is_shared(object.addr())
 }
 

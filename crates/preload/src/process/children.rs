@@ -87,6 +87,9 @@ fn fork_and_list(frames: Option<usize>) -> pid_t {
         output::flush_streams();
     }
     output::before_spawn();
+    if in_program() {
+        crate::services::stacks::pin();
+    }
     let (own, private_from) = stack::own();
     let frames = frames.filter(|frames| own.contains(frames));
     let private = frames.map_or(0..0, |frames| private_from.max(frames / PAGE_SIZE * PAGE_SIZE)..own.end);

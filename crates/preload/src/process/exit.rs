@@ -10,6 +10,7 @@ use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::provisos::Proviso;
 use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
+use crate::services::stacks;
 use crate::services::streams;
 use crate::{fortran, libraries, trust};
 use libc::{c_int, c_void};
@@ -74,7 +75,8 @@ fn end(status: c_int, is_by_exit: bool) {
 
 /// Whether a fault outside shared memory has been served, so that the program can go on.
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
-    let is_served = trust::serve(address, context)
+    let is_served = stacks::recover(address)
+        || trust::serve(address, context)
         || libraries::reach(address)
         || crate::services::mappings::reach(address)
         || in_program()
@@ -82,7 +84,8 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
                 || trampolines::follow(address, context)
                 || streams::build_at(address)
                 || locales::build_at(address)
-                || crate::openmp::borrow_leaders(address));
+                || crate::openmp::borrow_leaders(address)
+                || stacks::reach(address));
     if !is_served {
         explain_fault(address, context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize);
     }
@@ -91,6 +94,11 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
 
 /// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.
 fn explain_fault(address: usize, stack_pointer: usize) {
+    if runtime::is_withdrawn(address) {
+        stop(format_args!(
+            "has a library's own thread that uses its stack, which other threads use too; put their data in the heap"
+        ));
+    }
     if !in_program() {
         return;
     }
@@ -105,8 +113,8 @@ fn explain_fault(address: usize, stack_pointer: usize) {
              wide characters and one of fmemopen or fopencookie work only in the thread that made them"
         )),
         Some(Arena::Stack) if !arenas::own().stack_area().contains(&address) => stop(format_args!(
-            "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
-             thread's descendants; put the data in the heap"
+            "used another thread's stack or thread-local data, at {address:#x}. With `continue`, or after its thread has \
+             forked or used an atomic there, a stack is shared only once that thread creates another; put the data in the heap"
         )),
         Some(Arena::Stack) => crate::openmp::explain_overflow(),
         None if runtime::is_shared(address) && in_program() => stop(format_args!(

@@ -113,6 +113,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
         argument: launch.argument,
         stack_top: stack::begin_frames(),
     });
+    crate::services::stacks::start();
 }
 
 /// Makes the calling thread the program's.

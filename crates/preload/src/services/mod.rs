@@ -4,5 +4,6 @@ pub mod mappings;
 pub mod output;
 pub mod random;
 pub mod settings;
+pub mod stacks;
 pub mod streams;
 pub mod thread_locals;

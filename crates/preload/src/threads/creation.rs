@@ -6,6 +6,7 @@ use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
 use crate::base::{guards, rights, single_thread, stack, stop};
 use crate::libraries;
+use crate::services::stacks;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
@@ -156,17 +157,20 @@ fn create(
 ) -> Result<(), Refusal> {
     rights::refuse_own_root();
     crate::trap::processor_timers::refuse_threads();
-    let launch = Launch {
-        handle,
-        role,
-        blocked: blocked.unwrap_or_else(Signals::blocked),
-        surroundings: Some(Surroundings::capture(role)),
-        lenders: stack::lend(),
-        ..Launch::new(routine, argument, stack_bytes)
-    };
-    let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
-    THREADED.set(true);
-    synchronise(Call::Ask(Question::Spawn { start }))?;
+    let surroundings = Some(Surroundings::capture(role));
+    let launch = stacks::lend_during(|lenders| {
+        let launch = Launch {
+            handle,
+            role,
+            blocked: blocked.unwrap_or_else(Signals::blocked),
+            surroundings,
+            lenders,
+            ..Launch::new(routine, argument, stack_bytes)
+        };
+        let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
+        THREADED.set(true);
+        synchronise(Call::Ask(Question::Spawn { start })).map(|_| launch)
+    })?;
     handles::add_child();
     launch.confinement.refuse_if_outdated();
     Ok(())

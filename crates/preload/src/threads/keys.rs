@@ -57,7 +57,7 @@ unsafe extern "C" fn destroy_values(_: *mut c_void) {
 
 interposers! {
     fn [pthread_key_create](key: *mut pthread_key_t, destructor: Destructor) -> c_int
-        where in_program() && runtime::is_shared(key.addr()) => {
+        where in_program() && (crate::services::stacks::reach(key.addr()) || runtime::is_shared(key.addr())) => {
         let Ok(index) = DESTRUCTORS.with(|list| list.try_push(destructor).map(|()| list.len() - 1)) else { return libc::EAGAIN };
         key.write(FIRST_KEY + index as pthread_key_t);
         0
