@@ -1355,6 +1355,22 @@ fn one_machine_puts_back_a_file_that_several_took_for_their_own() {
     assert_eq!(sandbox.shell("find -name '.lockclock-*'").finish().success(), "");
 }
 
+#[test]
+fn containers_that_share_a_network_run_one_job() {
+    let sandbox = Sandbox::new();
+    sandbox.write_key("key", format!("the key of {}", sandbox.job_name()));
+    let port = std::net::TcpListener::bind("127.0.216.1:0").unwrap().local_addr().unwrap().port();
+    let options = format!(
+        "--hosts 127.0.216.1,127.0.216.2,127.0.216.3 --port {port} --key-file key --name {} {RESTART}",
+        sandbox.job_name()
+    );
+    let commands = [0, 1, 2].map(|index| {
+        let container = "unshare -cp --keep-caps --mount-proc --kill-child";
+        sandbox.shell(&format!("exec {container} ./lockclock run {options} --host-index {index} -- echo ran"))
+    });
+    assert_eq!(commands.map(|command| command.finish().success()), ["ran\n", "", ""]);
+}
+
 /// A file system in memory lists entries by their age, so those that are put back come in other places.
 #[test]
 fn a_directory_is_not_read_on_from_a_place_that_has_lost_its_meaning() {

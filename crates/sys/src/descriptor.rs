@@ -2,9 +2,10 @@
 
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd, retry_on_intr};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::Uid;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Where the runtime keeps its descriptors: above those of most programs, below the usual limit of 1,024.
@@ -21,6 +22,19 @@ pub fn passed_on() -> impl Iterator<Item = BorrowedFd<'static>> {
     // SAFETY: asking about one that has been closed only fails, and those that are kept stay open.
     let files = numbers.map(|number| unsafe { BorrowedFd::borrow_raw(number) });
     files.filter(|file| fcntl_getfd(file) == Ok(FdFlags::empty()))
+}
+
+/// The user at the other end of a local socket. rustix's `socket_peercred` fails for a peer in another namespace of ids, whose id reads as 0.
+pub fn peers_user(socket: impl AsFd) -> io::Result<Uid> {
+    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let (number, mut length) = (socket.as_fd().as_raw_fd(), size_of_val(&peer) as libc::socklen_t);
+    // SAFETY: the kernel writes no more than that length.
+    match unsafe {
+        libc::getsockopt(number, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &mut length)
+    } {
+        0 => Ok(Uid::from_raw(peer.uid)),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 /// Renumbers a descriptor, so that the program's own are numbered as they would be without lockclock.

@@ -6,7 +6,7 @@
 use super::picture::Picture;
 use crate::threads;
 use lockclock_node::seal::{fingerprint, random};
-use rustix::net::sockopt::socket_peercred;
+use lockclock_sys::descriptor::peers_user;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use rustix::process::geteuid;
 use std::collections::BTreeSet;
@@ -29,7 +29,7 @@ fn label(job: &str) -> String {
 
 /// Root can read any process anyway.
 fn may_ask(stream: &UnixStream) -> bool {
-    socket_peercred(stream).is_ok_and(|peer| peer.uid == geteuid() || peer.uid.is_root())
+    peers_user(stream).is_ok_and(|user| user == geteuid() || user.is_root())
 }
 
 /// Starts to hand each asker to `accept`, and gives the socket's name.
@@ -92,8 +92,8 @@ fn bind_unless_own(name: &str) -> io::Result<Option<UnixListener>> {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
             outcome => return outcome.map(Some),
         }
-        match connect_to(name).map(socket_peercred).transpose()? {
-            Some(peer) if peer.uid == geteuid() => return Ok(None),
+        match connect_to(name).map(peers_user).transpose()? {
+            Some(user) if user == geteuid() => return Ok(None),
             // One of this user's may be just opening or closing.
             None if !is_late => thread::sleep(GAP),
             _ => {
@@ -172,7 +172,7 @@ pub struct Unsettled;
 /// The answer from one socket, unless its launcher is gone, or not its owner's.
 pub fn ask(name: &str) -> Option<Result<Picture, Unsettled>> {
     let stream = connect_to(name)?;
-    if socket_peercred(&stream).ok()?.uid.as_raw() != owner(name)? {
+    if peers_user(&stream).ok()?.as_raw() != owner(name)? {
         return None;
     }
     stream.set_read_timeout(Some(PATIENCE)).ok()?;

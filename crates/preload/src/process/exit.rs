@@ -84,8 +84,8 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
                 || trampolines::follow(address, context)
                 || streams::build_at(address)
                 || locales::build_at(address)
-                || crate::openmp::borrow_leaders(address)
-                || stacks::reach(address));
+                || crate::openmp::borrow_leaders(address))
+        || stacks::reach(address);
     if !is_served {
         explain_fault(address, context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize);
     }

@@ -13,7 +13,7 @@
 //! earlier stack may have left its bytes. A stack is shared at once if strangers have reached an earlier one there, since they would take no fault.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_child, me};
+use crate::base::context::{Flag, IS_PROGRAMS, MAIN, ProcessWide, is_alone, is_child, me};
 use crate::base::layout::{self, Arena, THREAD_ARENAS};
 use crate::base::{arenas, stack};
 use crate::remote;
@@ -98,7 +98,7 @@ pub fn lend_during<R>(create: impl FnOnce(Vec<Range<usize>>) -> R) -> R {
 
 /// Serves a fault on this thread's stack, if that has been withdrawn.
 pub fn recover(address: usize) -> bool {
-    let is_served = runtime::is_withdrawn(address) && in_program() && runtime::may_fault();
+    let is_served = runtime::is_withdrawn(address) && IS_PROGRAMS.get() && runtime::may_fault();
     if is_served {
         runtime::on_private_stack(map_own);
     }
@@ -123,7 +123,7 @@ fn map_own() {
 pub fn reach(address: usize) -> bool {
     matches!(layout::arena_use(address), Some(Arena::Stack))
         && !runtime::is_shared(address)
-        && in_program()
+        && IS_PROGRAMS.get()
         && !arenas::own().stack_area().contains(&address)
         && !(is_alone() || is_child())
         && runtime::may_fault()

@@ -1,3 +1,0 @@
-#include "common.h"
-
-int main(void) { ANSWER(1, "it ran"); }
