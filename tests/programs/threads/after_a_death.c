@@ -31,6 +31,20 @@ static void late_member(void) {
     CHECK(!meet(NULL) && !finish(first) && !finish(last));
 }
 
+static void *wait_and_meet(void *argument) {
+    struct timespec deadline = after_ms(CLOCK_REALTIME, 9000);
+    CHECK(sem_timedwait(&done, &deadline) && errno == ETIMEDOUT);
+    return meet(argument);
+}
+
+/* All are blocked for that long, but one with a deadline. */
+static void member_in_timed_wait(void) {
+    CHECK(pthread_join(start(die, NULL), NULL) == EOWNERDEAD);
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_t slow = start(wait_and_meet, NULL), quick = start(meet, NULL);
+    CHECK(!finish(slow) && !finish(quick));
+}
+
 static void member_never_came(int is_timed) {
     pthread_barrier_init(&barrier, NULL, 2);
     pthread_t survivor = start(meet, NULL);
@@ -197,6 +211,7 @@ int main(int count, char **arguments) {
     CHECK(count == 2);
     handle_deaths();
     if (!strcmp(arguments[1], "late-member")) late_member();
+    else if (!strcmp(arguments[1], "timed-member")) member_in_timed_wait();
     else if (!strcmp(arguments[1], "never-came")) member_never_came(0);
     else if (!strcmp(arguments[1], "never-came-timed")) member_never_came(1);
     else if (!strcmp(arguments[1], "never-came-watched")) member_never_came_while_main_keeps_watch();

@@ -142,6 +142,11 @@ fn a_barrier_that_is_set_up_after_a_death_waits_for_all_its_members() {
 }
 
 #[test]
+fn even_for_one_that_is_in_a_long_timed_wait() {
+    outlives_a_death("timed-member");
+}
+
+#[test]
 fn a_barrier_gives_up_on_a_dead_member_that_never_came_however_main_waits() {
     outlives_a_death("never-came");
     outlives_a_death("never-came-timed");

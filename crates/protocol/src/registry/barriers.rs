@@ -225,9 +225,12 @@ impl Registry {
         let is_doomed = move |barrier: &Barrier| {
             let gathering = &self.barriers.some[barrier];
             let harmless_deaths = if may_grow { gathering.earlier_deaths } else { 0 };
+            let may_have_lost_member = self.deaths > harmless_deaths;
+            let may_count_the_dead =
+                may_have_lost_member || self.deaths > 0 && self.living < count(*barrier) + self.joining.len();
             gathering.dead > 0
-                || self.deaths > harmless_deaths && self.living < count(*barrier)
-                || self.deaths > 0 && are_all_blocked && gathering.has_strangers(*barrier)
+                || may_have_lost_member && self.living < count(*barrier)
+                || may_count_the_dead && are_all_blocked && gathering.has_strangers(*barrier)
         };
         self.barriers.busy.iter().copied().filter(is_doomed)
     }
