@@ -10,7 +10,7 @@ pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
 
 /// Where a threads program has its stacks: the very large ones, and all others.
 pub const STACK_AREAS: [std::ops::Range<Address>; 2] =
-    [Address(24 << 40)..SHARED_BASE, Address(49 << 40)..Address(84 << 40)];
+    [Address(24 << 40)..SHARED_BASE, Address(50 << 40)..Address(85 << 40)];
 
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {
