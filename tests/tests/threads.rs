@@ -644,7 +644,7 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     program.is_stopped("protection", "handler for SIGSEGV");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");
-    program.is_stopped("stack", "stack");
+    program.is_stopped("thread-local", "stack or thread-local data");
     program.is_stopped("code", "executable mapping");
     assert_eq!(program.run("", "crash").status.code(), Some(128 + 11));
 }

@@ -44,8 +44,8 @@ static void *make_code(void) {
     return code;
 }
 
-static void *lend_stack(void *unused) {
-    int local = 1;
+static void *lend_thread_local(void *unused) {
+    static __thread int local = 1;
     elsewhere = &local;
     pthread_barrier_wait(&barrier);
     return sleep_on(unused);
@@ -67,8 +67,8 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "fork")) fork() ? wait(NULL) : (_exit(0), 0);
     if (!strcmp(argv[1], "code")) finish(start(run_code, make_code()));
     if (!strcmp(argv[1], "crash")) return *elsewhere;
-    if (!strcmp(argv[1], "stack")) {
-        start(lend_stack, NULL);
+    if (!strcmp(argv[1], "thread-local")) {
+        start(lend_thread_local, NULL);
         pthread_barrier_wait(&barrier);
         return *elsewhere;
     }
