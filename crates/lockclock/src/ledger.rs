@@ -4,8 +4,11 @@
 //! *receipt* for that is written as a part of the section. A job that resumes takes back the changes that have no receipts, latest first.
 //!
 //! Why no other write is lost. A change is taken back only if no other rank has loaded it, no later one of those bytes stands, and they still hold what it stored.
+//!
+//! Why nobody is granted half a section. Each lock that is held at such a change has an entry too. If one of a rank's changes has no
+//! receipt and cannot be taken back, all its locks that have none are [barred], in this job and the later ones.
 
-use crate::runtime;
+use crate::runtime::{self, barred};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -16,6 +19,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 const NAME: &str = "lockclock\0ledger";
 const ROOM: usize = 4096;
+/// Beyond so many entries, changes stand. The rest are for saying so, and for locks.
+const ROOM_FOR_CHANGES: usize = 3072;
 /// A larger object has several entries.
 const WIDTH: usize = 16;
 
@@ -40,6 +45,12 @@ struct Entry {
 }
 
 impl Entry {
+    /// For any changes that have no entries of their own, and so stand.
+    const UNLISTED: Self = Self { start: 1, end: 1, new: [1; WIDTH], ..Self::HELD };
+    /// Says only that its lock is held.
+    const HELD: Self =
+        Self { number: 0, rank: 0, lock: 0, start: 0, end: 0, old: [0; WIDTH], new: [0; WIDTH] };
+
     fn overlaps(&self, bytes: &Range<usize>) -> bool {
         self.start.max(bytes.start) < self.end.min(bytes.end)
     }
@@ -57,6 +68,8 @@ pub struct Ledger {
     /// The slots from this one up are free.
     used: Cell<usize>,
     entries: [Cell<Entry>; ROOM],
+    /// How many locks this job and the earlier ones have barred.
+    barred: Cell<u64>,
     /// For each slot, the number of the last entry there whose section has been saved.
     receipts: Receipts,
 }
@@ -95,7 +108,11 @@ pub fn open() -> Option<&'static Ledger> {
                 ledger.run.set(run);
                 call(Call::PublishSection(lock));
             }
+            let has_barred = ledger.barred.get() != 0;
             call(Call::UnlockOwn(lock));
+            if has_barred {
+                call(Call::Ask(Question::Orphan));
+            }
         });
         PLACE.store(start as usize, Release);
     }
@@ -113,6 +130,17 @@ unsafe fn read(bytes: &Range<usize>) -> [u8; WIDTH] {
 
 fn my_rank() -> u64 {
     runtime::welcome().worker.0.into()
+}
+
+/// Whether this rank's open sections had written any of these bytes at its last lock call.
+fn is_unsaved(bytes: Range<usize>) -> bool {
+    (bytes.start / PAGE_SIZE..bytes.end.div_ceil(PAGE_SIZE)).map(|page| page * PAGE_SIZE).any(|base| {
+        let Range { start, end } = bytes;
+        let has_part =
+            move |(offset, run): (usize, &[u8])| base + offset < end && start < base + offset + run.len();
+        let page = Address(base as u64).page();
+        runtime::inspect(move |worker| worker.unsaved(page).is_some_and(|it| it.runs().any(has_part)))
+    })
 }
 
 impl Ledger {
@@ -133,19 +161,43 @@ impl Ledger {
     }
 
     fn take_back(&self) {
-        while let Some((slot, entry)) = self.slots().max_by_key(|(_, it)| it.number) {
+        while let Some((slot, entry)) =
+            self.slots().filter(|(_, it)| it.start != Entry::HELD.start).max_by_key(|(_, it)| it.number)
+        {
             let bytes = entry.start..entry.end;
             // SAFETY: an entry is of a region's bytes, and no address is dealt again. No rank has been given that region yet.
             unsafe {
-                if self.receipts.0[slot].get() != entry.number && read(&bytes) == entry.new {
+                if self.is_open(slot) && !bytes.is_empty() && read(&bytes) == entry.new {
                     (bytes.start as *mut u8).copy_from(entry.old.as_ptr(), bytes.len());
                     self.entries[slot].take();
                 } else {
+                    if self.is_open(slot) && entry.old != entry.new {
+                        self.bar_locks_of(entry.rank);
+                    }
                     self.free(slot);
                 }
             }
         }
+        self.slots().for_each(|(slot, _)| self.free(slot));
         self.used.set(0);
+    }
+
+    fn is_open(&self, slot: usize) -> bool {
+        self.receipts.0[slot].get() != self.entries[slot].get().number
+    }
+
+    fn bar_locks_of(&self, rank: u64) {
+        let held = self.slots().filter(|(_, it)| (it.rank, it.start) == (rank, Entry::HELD.start));
+        for (slot, Entry { lock, .. }) in held.filter(|&(slot, _)| self.is_open(slot)) {
+            // SAFETY: only locks that have room for the mark are entered, and nobody can hold one yet.
+            unsafe { barred::mark(LockId(Address(lock))) };
+            self.barred.update(|count| count + 1);
+            self.free(slot);
+            runtime::warn(format_args!(
+                "the last job ended while rank {rank} held the lock at {lock:#x}, and an atomic change or an initialiser within that \
+                 section cannot be taken back; the rest of the section is lost, so the lock stays locked"
+            ));
+        }
     }
 
     /// Whether another rank's change of these bytes may yet be taken back. Then even a store of the same value must be [noted](Self::note).
@@ -157,12 +209,7 @@ impl Ledger {
     fn tidy(&self) {
         for (slot, _) in self.slots().filter(|(_, it)| it.rank == my_rank()) {
             let receipt = self.receipts.0[slot].as_ptr().addr();
-            let (page, offset) = (Address(receipt as u64).page(), receipt % PAGE_SIZE);
-            let has_part = move |(start, run): (usize, &[u8])| {
-                start < offset + size_of::<u64>() && offset < start + run.len()
-            };
-            if !runtime::inspect(move |worker| worker.unsaved(page).is_some_and(|it| it.runs().any(has_part)))
-            {
+            if !is_unsaved(receipt..receipt + size_of::<u64>()) {
                 self.free(slot);
             }
         }
@@ -173,7 +220,7 @@ impl Ledger {
     }
 
     /// Has `change` store to an atomic object, within the `section` of this lock if any. What it gives besides must be called right after
-    /// the unlock, while the rank can make no other change.
+    /// the unlock, while the rank can make no other change. An empty object stands for changes that are about to be saved in another way.
     ///
     /// # Safety
     /// The object must be in a region, and the caller must hold the lock of atomic changes.
@@ -186,7 +233,17 @@ impl Ledger {
         self.tidy();
         let earlier = self.last_number.get();
         let pieces = object.clone().step_by(WIDTH).map(|start| start..object.end.min(start + WIDTH));
-        match section.filter(|_| self.slots().count() + pieces.len() <= ROOM) {
+        // The section's own store to the object is saved with the change, and what was there before it is not known.
+        let can_list =
+            || self.slots().count() + pieces.len() <= ROOM_FOR_CHANGES && !is_unsaved(object.clone());
+        let listed = section.filter(|_| !object.is_empty() && can_list());
+        if let Some(LockId(Address(lock))) = section {
+            self.enter_locks();
+            if listed.is_none() {
+                self.add_once(Entry { lock, ..Entry::UNLISTED });
+            }
+        }
+        match listed {
             // SAFETY: the caller's promise.
             Some(lock) => pieces.clone().for_each(|piece| unsafe { self.enter(piece, lock) }),
             None => self.let_stand(&object, u64::MAX),
@@ -210,6 +267,28 @@ impl Ledger {
         self.slots().filter(|(_, it)| it.overlaps(bytes)).max_by_key(|(_, it)| it.number)
     }
 
+    fn enter_locks(&self) {
+        let held = (0..).map_while(|index| runtime::inspect(move |it| it.programs_sections().nth(index)));
+        held.for_each(|LockId(Address(lock))| self.add_once(Entry { lock, ..Entry::HELD }));
+    }
+
+    fn add_once(&self, entry: Entry) {
+        if !self.slots().any(|(_, it)| (it.rank, it.lock, it.start) == (my_rank(), entry.lock, entry.start)) {
+            self.add(entry);
+        }
+    }
+
+    fn add(&self, entry: Entry) {
+        let Some(slot) = self.entries.iter().position(|it| it.get().number == 0) else {
+            runtime::fatal(format_args!(
+                "more critical sections have atomic changes within them than --data can keep track of; move those out of the sections"
+            ))
+        };
+        self.last_number.update(|number| number + 1);
+        self.used.update(|used| used.max(slot + 1));
+        self.entries[slot].set(Entry { number: self.last_number.get(), rank: my_rank(), ..entry });
+    }
+
     /// A section's successive changes of the same bytes share an entry.
     ///
     /// # Safety
@@ -220,20 +299,9 @@ impl Ledger {
             .latest(&bytes)
             .is_none_or(|(_, it)| (it.rank, it.lock, it.start, it.end) != (rank, lock, start, end))
         {
-            let slot = self.entries.iter().position(|it| it.get().number == 0).expect("there is room");
-            self.last_number.update(|number| number + 1);
-            self.used.update(|used| used.max(slot + 1));
             // SAFETY: the caller's promise.
             let old = unsafe { read(&bytes) };
-            self.entries[slot].set(Entry {
-                number: self.last_number.get(),
-                rank,
-                lock,
-                start,
-                end,
-                old,
-                new: old,
-            });
+            self.add(Entry { lock, start, end, old, new: old, ..Entry::default() });
         }
     }
 }

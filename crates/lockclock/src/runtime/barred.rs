@@ -2,6 +2,7 @@
 //!
 //! An atomic's change is saved at once. Where the job ends with any of its workers, a post or a barrier saves the open sections so far too. An exit
 //! cannot discard those whole, so it saves the rest, and nobody may be granted their locks: all as on one machine. Such a lock is *barred*.
+//! So is one whose section an earlier job has left in part on the disk.
 //!
 //! Why it is safe. The rank leaves a mark in the lock's first word, and has every node told that there are marks, before it
 //! gives the lock up. Only then does anybody look at that word. Whatever sets the lock up anew overwrites it.
@@ -57,16 +58,27 @@ pub unsafe fn lift(lock: LockId, word: u32) -> bool {
 
 /// Ends a rank that would wait for a barred lock for ever.
 pub fn refuse(LockId(Address(address)): LockId) -> ! {
+    if is_kept_on_disk() {
+        fatal(format_args!(
+            "a rank waits for the lock at {address:#x}, but an earlier job ended with only part of its section saved; repair what it \
+             guards, and set the lock up anew"
+        ))
+    }
     fatal(format_args!(
         "a rank waits for the lock at {address:#x}, but another has exited while it held that, and part of its section had been \
          saved; unlock before the exit"
     ))
 }
 
-/// Whether this job's locks can be barred. Regions on disk must serve later jobs, so there the rank's node keeps its locks instead.
+/// Whether this job's locks can be barred.
 pub(super) fn is_possible() -> bool {
-    let welcome = &runtime().welcome;
-    welcome.job.mode != Mode::Threads && !(welcome.job.outlives_workers() && welcome.run != 0)
+    runtime().welcome.job.mode != Mode::Threads
+}
+
+/// Whether the regions must serve later jobs.
+fn is_kept_on_disk() -> bool {
+    let welcome = super::welcome();
+    welcome.job.outlives_workers() && welcome.run != 0
 }
 
 /// Whether an exit would have to bar any now.
@@ -79,6 +91,9 @@ pub(super) fn is_due() -> bool {
 /// give up their turn, so it takes none.
 pub(super) fn bar_open_sections() {
     if !is_due() {
+        return;
+    }
+    if is_kept_on_disk() {
         return;
     }
     let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");

@@ -194,7 +194,14 @@ pub(super) fn is_in_doubt(word: Word) -> bool {
 
 /// As [`atomically`], where `work` may store to the first operand.
 pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
-    let Some(ledger) = ledger::open() else { return atomically(operands, work) };
+    let Some(ledger) = ledger::open() else {
+        if runtime::welcome().run != 0 && cuts::is_in_section() {
+            stop(format_args!(
+                "used an atomic or an initialiser within a critical section, and --data needs 324 KB to keep track of that; raise --memory"
+            ));
+        }
+        return atomically(operands, work);
+    };
     runtime::holding_handlers(|| {
         let section = cuts::section_around(None);
         // SAFETY: the operand is in a region, and this runs under `ALL_WORDS`.
@@ -203,6 +210,13 @@ pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> 
         write_receipts();
         result
     })
+}
+
+/// To be called before a part of the caller's section, if it has one, is saved in a way that a job that resumes cannot take back.
+pub fn before_lasting_change() {
+    if runtime::welcome().run != 0 && cuts::is_in_section() {
+        change(&[Range::default()], || {});
+    }
 }
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.

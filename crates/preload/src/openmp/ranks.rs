@@ -92,7 +92,11 @@ pub unsafe extern "C" fn begin_atomic() {
     extern "C" fn begin(caller: &Caller) {
         static START: Next = Next::new("GOMP_atomic_start\0");
         call_libgomp(&START);
-        if caller.will_use_shared_memory() && runtime::holding_handlers(take_updates) {
+        if !caller.will_use_shared_memory() {
+            return;
+        }
+        crate::atomics::ranks::before_lasting_change();
+        if runtime::holding_handlers(take_updates) {
             HOLDS_UPDATES.set(true);
             // It may be sequentially consistent.
             insist(Call::Publish);

@@ -302,6 +302,11 @@ impl Worker {
         self.writes.section(lock).into_iter().for_each(|section| section.is_programs = true);
     }
 
+    /// Those locks, outermost first.
+    pub fn programs_sections(&self) -> impl Iterator<Item = LockId> {
+        self.writes.sections.iter().filter(|it| it.is_programs).map(|it| it.lock)
+    }
+
     /// Those of these locks whose sections have had some of the program's stores saved so far.
     pub fn cut_sections(&self) -> impl Iterator<Item = LockId> {
         self.writes
