@@ -3,15 +3,17 @@
 //! Such a change is saved at once, and the rest of its section only at the unlock. So its old value is saved with it, in an entry, and a
 //! *receipt* for that is written as a part of the section. A job that resumes takes back the changes that have no receipts, latest first.
 //!
-//! Why no other write is lost. A change is taken back only if no other rank has loaded it, no later one of those bytes stands, and they still hold what it stored.
+//! Why nothing saved follows from such a change. A rank's open changes are taken back all together, or else all *stand*. They stand once
+//! another rank has loaded one, a later change of the same bytes stands, those bytes have been stored to plainly, or the rank has saved
+//! anything later but listed changes.
 //!
-//! Why nobody is granted half a section. Each lock that is held at such a change has an entry too. If one of a rank's changes has no
-//! receipt and cannot be taken back, all its locks that have none are [barred], in this job and the later ones.
+//! Why nobody is granted half a section. Each lock that is held at such a change has an entry too. If a rank's changes stand, its locks
+//! whose entries have no receipts are [barred], in this job and the later ones.
 
 use crate::runtime::{self, barred};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
+use lockclock_protocol::call::{Answer, Call, Question};
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -29,6 +31,8 @@ static PLACE: AtomicUsize = AtomicUsize::new(UNKNOWN);
 const UNKNOWN: usize = 0;
 const NOT_INHERITED: usize = 1;
 const NO_SPACE: usize = 2;
+/// The name of the lock under which it is opened.
+static LOCK: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
@@ -45,9 +49,7 @@ struct Entry {
 }
 
 impl Entry {
-    /// For any changes that have no entries of their own, and so stand.
-    const UNLISTED: Self = Self { start: 1, end: 1, new: [1; WIDTH], ..Self::HELD };
-    /// Says only that its lock is held.
+    /// Says only that its lock is held. If its values differ, the rank's changes stand.
     const HELD: Self =
         Self { number: 0, rank: 0, lock: 0, start: 0, end: 0, old: [0; WIDTH], new: [0; WIDTH] };
 
@@ -74,19 +76,23 @@ pub struct Ledger {
     receipts: Receipts,
 }
 
-fn ask_for(bytes: u64) -> Outcome {
-    runtime::call(Call::Ask(Question::Region { name: runtime::privately(|| NAME.to_owned()), bytes }))
+fn name() -> String {
+    runtime::privately(|| NAME.to_owned())
 }
 
 /// To be called before the program is given a region: takes back what the job that this one resumes has left open.
 pub(crate) fn settle() {
     if runtime::welcome().run > 1 && PLACE.load(Acquire) == UNKNOWN {
-        // That makes no region.
-        match ask_for(u64::MAX) {
-            Err(Refusal::WrongSize) => _ = open(),
+        match runtime::call(Call::Ask(Question::HasRegion(name()))) {
+            Ok(_) => _ = open(),
             _ => _ = PLACE.compare_exchange(UNKNOWN, NOT_INHERITED, Release, Acquire),
         }
     }
+}
+
+/// Whether this lock is the one that [`open`] takes.
+pub fn has_lock(LockId(Address(name)): LockId) -> bool {
+    name == LOCK.load(Acquire) as u64
 }
 
 /// The job's ledger, if it needs one and has the space.
@@ -95,11 +101,13 @@ pub fn open() -> Option<&'static Ledger> {
     // SAFETY: it is given only that region's address, and any bytes are a ledger.
     let at = |address: usize| unsafe { &*(address as *const Ledger) };
     if run != 0 && PLACE.load(Acquire) < NO_SPACE {
-        let Ok(Answer::Address(Address(start))) = ask_for(size_of::<Ledger>() as u64) else {
+        let question = Question::Region { name: name(), bytes: size_of::<Ledger>() as u64 };
+        let Ok(Answer::Address(Address(start))) = runtime::call(Call::Ask(question)) else {
             PLACE.store(NO_SPACE, Release);
             return None;
         };
         let (ledger, lock) = (at(start as usize), LockId(Address(start + 1)));
+        LOCK.store(lock.0.0 as usize, Release);
         let call = |call| _ = runtime::call(call).expect("none of these is refused");
         runtime::holding_handlers(|| {
             call(Call::Lock(lock));
@@ -161,42 +169,66 @@ impl Ledger {
     }
 
     fn take_back(&self) {
-        while let Some((slot, entry)) =
-            self.slots().filter(|(_, it)| it.start != Entry::HELD.start).max_by_key(|(_, it)| it.number)
+        self.slots().filter(|&(slot, _)| !self.is_open(slot)).for_each(|(slot, _)| self.free(slot));
+        for (_, entry) in self.changes().filter(|(_, it)| self.is_overwritten(it)) {
+            self.let_stand(&(entry.start..entry.end), entry.number + 1);
+        }
+        while let Some((_, Entry { rank, .. })) =
+            self.slots().find(|(_, it)| it.start == it.end && it.old != it.new)
         {
-            let bytes = entry.start..entry.end;
-            // SAFETY: an entry is of a region's bytes, and no address is dealt again. No rank has been given that region yet.
-            unsafe {
-                if self.is_open(slot) && !bytes.is_empty() && read(&bytes) == entry.new {
-                    (bytes.start as *mut u8).copy_from(entry.old.as_ptr(), bytes.len());
-                    self.entries[slot].take();
-                } else {
-                    if self.is_open(slot) && entry.old != entry.new {
-                        self.bar_locks_of(entry.rank);
-                    }
-                    self.free(slot);
+            for (slot, entry) in self.slots().filter(|(_, it)| it.rank == rank) {
+                self.free(slot);
+                if entry.start == Entry::HELD.start {
+                    self.bar(entry);
                 }
             }
         }
+        while let Some((slot, entry)) = self.changes().max_by_key(|(_, it)| it.number) {
+            // SAFETY: an entry is of a region's bytes, and no address is dealt again. No rank has been given that region yet.
+            unsafe { (entry.start as *mut u8).copy_from(entry.old.as_ptr(), entry.end - entry.start) };
+            self.entries[slot].take();
+        }
         self.slots().for_each(|(slot, _)| self.free(slot));
         self.used.set(0);
+    }
+
+    /// Those that may still be taken back.
+    fn changes(&self) -> impl Iterator<Item = (usize, Entry)> {
+        self.slots().filter(|(_, it)| it.start < it.end)
+    }
+
+    /// Whether the next change of the same bytes, or else this job, has found anything but what an entry's change stored.
+    fn is_overwritten(&self, entry: &Entry) -> bool {
+        let bytes = entry.start..entry.end;
+        let later =
+            self.changes().map(|it| it.1).filter(|it| it.number > entry.number && it.overlaps(&bytes));
+        match later.min_by_key(|it| it.number) {
+            Some(next) => (next.start..next.end) != bytes || next.old != entry.new,
+            // SAFETY: as in `take_back`.
+            None => entry.new != unsafe { read(&bytes) },
+        }
     }
 
     fn is_open(&self, slot: usize) -> bool {
         self.receipts.0[slot].get() != self.entries[slot].get().number
     }
 
-    fn bar_locks_of(&self, rank: u64) {
-        let held = self.slots().filter(|(_, it)| (it.rank, it.start) == (rank, Entry::HELD.start));
-        for (slot, Entry { lock, .. }) in held.filter(|&(slot, _)| self.is_open(slot)) {
-            // SAFETY: only locks that have room for the mark are entered, and nobody can hold one yet.
-            unsafe { barred::mark(LockId(Address(lock))) };
-            self.barred.update(|count| count + 1);
-            self.free(slot);
-            runtime::warn(format_args!(
-                "the last job ended while rank {rank} held the lock at {lock:#x}, and an atomic change or an initialiser within that \
-                 section cannot be taken back; the rest of the section is lost, so the lock stays locked"
-            ));
+    fn bar(&self, Entry { rank, lock, .. }: Entry) {
+        // SAFETY: only locks that have room for the mark are entered, and nobody can hold one yet.
+        unsafe { barred::mark(LockId(Address(lock))) };
+        self.barred.update(|count| count + 1);
+        runtime::warn(format_args!(
+            "the last job ended while rank {rank} held the lock at {lock:#x}, and an atomic change or an initialiser within that \
+             section cannot be taken back; the rest of the section is lost, so the lock stays locked"
+        ));
+    }
+
+    /// Nothing that this rank's open sections have saved will be taken back. The caller must hold the lock of atomic changes.
+    pub fn let_own_stand(&self) {
+        for (slot, entry) in
+            self.slots().filter(|(_, it)| (it.rank, it.start) == (my_rank(), Entry::HELD.start))
+        {
+            self.entries[slot].set(Entry { new: [1; WIDTH], ..entry });
         }
     }
 
@@ -220,7 +252,7 @@ impl Ledger {
     }
 
     /// Has `change` store to an atomic object, within the `section` of this lock if any. What it gives besides must be called right after
-    /// the unlock, while the rank can make no other change. An empty object stands for changes that are about to be saved in another way.
+    /// the unlock, while the rank can make no other change. With an empty object only the locks are entered.
     ///
     /// # Safety
     /// The object must be in a region, and the caller must hold the lock of atomic changes.
@@ -236,11 +268,11 @@ impl Ledger {
         // The section's own store to the object is saved with the change, and what was there before it is not known.
         let can_list =
             || self.slots().count() + pieces.len() <= ROOM_FOR_CHANGES && !is_unsaved(object.clone());
-        let listed = section.filter(|_| !object.is_empty() && can_list());
-        if let Some(LockId(Address(lock))) = section {
+        let listed = section.filter(|_| object.is_empty() || can_list());
+        if section.is_some() {
             self.enter_locks();
             if listed.is_none() {
-                self.add_once(Entry { lock, ..Entry::UNLISTED });
+                self.let_own_stand();
             }
         }
         match listed {

@@ -13,7 +13,7 @@ use super::{calls, host};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::Mode;
+use lockclock_protocol::job::{Ending, Mode, Welcome};
 
 /// No lock of any kind begins with it otherwise.
 const MARK: u32 = 0xBA77_ED01;
@@ -93,10 +93,19 @@ pub(super) fn bar_open_sections() {
     if !is_due() {
         return;
     }
-    if is_kept_on_disk() {
-        return;
-    }
     let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");
+    if is_kept_on_disk() {
+        // To save the rest would bar the lock in every later job, where the part that has been saved can mostly be taken back.
+        let reason = super::privately(|| {
+            let Welcome { job, worker, .. } = &runtime().welcome;
+            format!(
+                "{} exited in a critical section that cannot be discarded: an atomic change or an initialiser within it has been \
+                 saved; unlock before the exit",
+                job.name_of(*worker)
+            )
+        });
+        return call(Call::Ask(Question::End { status: Ending::FAILED, reason: Some(reason) }));
+    }
     // That finds the latest writes.
     call(Call::PublishAroundSections);
     let (cut, begun): (Vec<_>, Vec<_>) = on_private_stack(|| {

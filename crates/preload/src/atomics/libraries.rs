@@ -186,7 +186,9 @@ interposers! {
     fn [__atomic_load](size: usize, object: *mut u8, result: *mut u8) => match as_word(object, size) {
         Some(word) => put(result, size, operations::load(word)),
         None if is_in_region(object) => giving(result, size, |result| {
-            ranks::atomically(std::slice::from_ref(&(object.addr()..object.addr() + size)), || object.copy_to(result, size))
+            let bytes = object.addr()..object.addr() + size;
+            ranks::atomically(std::slice::from_ref(&bytes), || object.copy_to(result, size));
+            ranks::record_load(bytes);
         }),
         None => giving(result, size, |result| atomically(object, size, [null(); 2], || object.copy_to(result, size))),
     };

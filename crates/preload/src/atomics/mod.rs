@@ -27,6 +27,7 @@ pub mod spinning;
 mod threads;
 mod ticks;
 pub mod unblocking;
+mod unrecorded;
 mod word;
 
 pub use sites::{Found, is_libatomics};

@@ -4,8 +4,8 @@
 //! A rank that polls with plain loads is interrupted once more, after the change.
 
 use super::execute::Registers;
-use super::sites;
 use super::word::Word;
+use super::{sites, unrecorded};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, cuts, layout, signals, stop};
@@ -15,6 +15,7 @@ use lockclock::{ledger, runtime};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
 use std::ops::Range;
@@ -28,6 +29,8 @@ const ALL_WORDS: LockId = LockId(Address(layout::COMMONS.start as u64 + 7));
 
 const TRIES_OF_A_LOAD: u32 = 16;
 
+/// Whether a section has been entered in the ledger since this rank last let its own changes stand.
+static MAY_BE_TAKEN_BACK: Flag = Flag::new();
 static IS_LISTENING: Flag = Flag::new();
 /// libc's handler of the interrupts' signal, by which it cancels threads.
 static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
@@ -158,14 +161,50 @@ pub(super) fn pass_on() {
 /// An atomic load. This rank may act on what it sees, so no job that resumes may take that back.
 pub(super) fn load(word: Word) -> u128 {
     let value = load_whole(word);
-    if runtime::welcome().run != 0
-        && !runtime::is_another_threads_turn()
-        && !runtime::in_handler()
-        && let Some(ledger) = ledger::open().filter(|ledger| ledger.is_in_doubt(&word.range()))
-    {
-        atomically(&[], || ledger.let_stand(&word.range(), u64::MAX));
+    if runtime::welcome().run == 0 {
+    } else if runtime::is_another_threads_turn() || runtime::in_handler() {
+        runtime::holding_handlers(|| runtime::before_calls(before_call));
+        unrecorded::note(word.range());
+    } else {
+        record_load(word.range());
     }
     value
+}
+
+/// To be called before anything is saved that may follow from a load of these bytes.
+pub(super) fn record_load(bytes: Range<usize>) {
+    if let Some(ledger) = ledger::open().filter(|ledger| ledger.is_in_doubt(&bytes)) {
+        atomically(&[], || ledger.let_stand(&bytes, u64::MAX));
+    }
+}
+
+/// What a call saves or hands over may follow from the rank's loads, and from the changes of the sections that it leaves open.
+fn before_call(call: &Call) {
+    let saved = match *call {
+        Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::PublishSection(lock) | Call::Wait { lock, .. } => {
+            Some(lock)
+        }
+        Call::Ask(Question::Barrier(_)) => None,
+        _ => return,
+    };
+    if saved.is_some_and(|lock| lock == ALL_WORDS || ledger::has_lock(lock))
+        || runtime::inside()
+        || runtime::is_another_threads_turn()
+    {
+        return;
+    }
+    unrecorded::take().for_each(record_load);
+    let leaves_cut = move |worker: &Worker| {
+        let cut = worker.cut_sections().next();
+        worker.held().map(Some).take_while(|&lock| lock != saved).any(|lock| lock == cut)
+    };
+    if MAY_BE_TAKEN_BACK.get()
+        && runtime::inspect(leaves_cut)
+        && let Some(ledger) = ledger::open()
+    {
+        MAY_BE_TAKEN_BACK.set(false);
+        atomically(&[], || ledger.let_own_stand());
+    }
 }
 
 /// A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
@@ -203,7 +242,12 @@ pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> 
         return atomically(operands, work);
     };
     runtime::holding_handlers(|| {
+        unrecorded::take().for_each(record_load);
         let section = cuts::section_around(None);
+        if section.is_some() {
+            runtime::before_calls(before_call);
+            MAY_BE_TAKEN_BACK.set(true);
+        }
         // SAFETY: the operand is in a region, and this runs under `ALL_WORDS`.
         let (result, write_receipts) =
             atomically(operands, || unsafe { ledger.note(operands[0].clone(), section, work) });
@@ -212,8 +256,9 @@ pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> 
     })
 }
 
-/// To be called before a part of the caller's section, if it has one, is saved in a way that a job that resumes cannot take back.
-pub fn before_lasting_change() {
+/// To be called before the program writes under a lock of the runtime's, whose unlock will cut the caller's section, if it has one.
+/// The receipts that this writes must be left to that section.
+pub fn enter_sections() {
     if runtime::welcome().run != 0 && cuts::is_in_section() {
         change(&[Range::default()], || {});
     }

@@ -149,10 +149,11 @@ pub fn after_saving_word() {
 /// Saves and publishes what an initialiser has written under this lock, or leaves that to the section around it. No section of the
 /// program's guards the memory that is `exempt`.
 ///
-/// It is left for good if it has stored over that section's bytes. So it is if a later job may resume this one, since that would find half
-/// a section even if this one stopped. Otherwise a rank's is saved at once, since not all of a rank's waits are seen.
+/// It is left for good if it has stored over that section's bytes., unless a later job may resume this one: that would run it again
+/// over what inner sections have saved. Otherwise a rank's is saved at once, since not all of a rank's waits are seen.
 pub fn end_initialiser(lock: LockId, exempt: &[Range<usize>]) {
-    if runtime::inspect(move |worker| worker.builds_on_outer(lock)) {
+    let must_cut = || runtime::welcome().run != 0 && section_around(Some(lock)).is_some();
+    if runtime::inspect(move |worker| worker.builds_on_outer(lock)) && !must_cut() {
         return call(Call::LeaveToOuter(lock));
     }
     match section_around(Some(lock)).filter(|_| has_written(lock, exempt)) {
@@ -162,7 +163,6 @@ pub fn end_initialiser(lock: LockId, exempt: &[Range<usize>]) {
             DELAYS.store(0, Relaxed);
             HAS_HEIR.set(true);
         }
-        Some(_) if runtime::welcome().run != 0 => call(Call::LeaveToOuter(lock)),
         section => section.map(Call::Cut).into_iter().chain([Call::PublishSection(lock)]).for_each(call),
     }
 }

@@ -8,7 +8,7 @@
 use super::{name_of, private_guard};
 use crate::base::commons::{Place, Record};
 use crate::base::context::{ACTIVE, ProcessWide, in_program, is_alone, is_child, me};
-use crate::base::cuts::INITIALISERS;
+use crate::base::cuts::{self, INITIALISERS};
 use crate::base::interposers::{interposers, routed};
 use crate::base::{single_thread, stop};
 use crate::synchronisation;
@@ -81,6 +81,9 @@ unsafe fn begin(word: *mut u32) -> bool {
     if mark != 0 {
         STATE.with(|state| state.seen.insert(word.addr(), mark));
         leave(word);
+    } else if !ACTIVE.get() && runtime::welcome().run != 0 && cuts::is_in_section() {
+        crate::atomics::ranks::enter_sections();
+        synchronisation::insist(Call::LeaveToOuter(LockId(name_of(word))));
     }
     mark == 0
 }

@@ -95,7 +95,7 @@ pub unsafe extern "C" fn begin_atomic() {
         if !caller.will_use_shared_memory() {
             return;
         }
-        crate::atomics::ranks::before_lasting_change();
+        crate::atomics::ranks::enter_sections();
         if runtime::holding_handlers(take_updates) {
             HOLDS_UPDATES.set(true);
             // It may be sequentially consistent.

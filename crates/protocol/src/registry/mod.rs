@@ -365,6 +365,11 @@ impl Registry {
                 let first = self.libraries.entry(name.clone()).or_insert_with(|| build.clone());
                 if first == build { Ok(Answer::Done) } else { Err(Refusal::WrongSize) }
             }
+            Question::HasRegion(ref name) => self
+                .regions
+                .get(&(Term::Lasting, name.clone()))
+                .map(|_| Answer::Done)
+                .ok_or(Refusal::WrongSize),
             Question::Orphan => {
                 self.facts.push(Fact::Orphan);
                 // After a round every node has the fact, so the mutex's next holder cannot miss it.

@@ -198,6 +198,8 @@ pub enum Question {
     UnmarkScratch(Range<Page>),
     /// Says whether the worker has a section that is [cut](Call::Cut). The page logic asks this by itself.
     HasCutSection(bool),
+    /// Refused with [`Refusal::WrongSize`] unless a region of this name has been made.
+    HasRegion(String),
 }
 
 /// What a creator says of a new thread.
