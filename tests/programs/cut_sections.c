@@ -1,7 +1,7 @@
 /* Ranks with an atomic or an initialiser within a section. Rank 1 prints its process's number where it is to be killed, and the others
  * then take its lock.
  *
- * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|added|stored */
+ * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|added|stored [early] */
 #include <errno.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -28,7 +28,7 @@ static void hold(void) {
     if (is("large")) __atomic_store(&list->size, &(struct large){.length = 1}, __ATOMIC_SEQ_CST);
     if (is("once")) pthread_once(&list->once, lengthen);
     if (is("nested")) pthread_mutex_lock(&list->other);
-    list->pick = 1;
+    if (!words[3]) list->pick = 1;
     if (is("beside")) pthread_mutex_lock(&list->other), pthread_mutex_unlock(&list->other);
     if (is("inner") || is("after")) pthread_mutex_unlock(&list->lock);
     if (is("waits")) pthread_cond_timedwait(&list->never, &list->lock, &(struct timespec){0}), list->pick = 2;

@@ -31,8 +31,6 @@ static PLACE: AtomicUsize = AtomicUsize::new(UNKNOWN);
 const UNKNOWN: usize = 0;
 const NOT_INHERITED: usize = 1;
 const NO_SPACE: usize = 2;
-/// The name of the lock under which it is opened.
-static LOCK: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
@@ -91,8 +89,8 @@ pub(crate) fn settle() {
 }
 
 /// Whether this lock is the one that [`open`] takes.
-pub fn has_lock(LockId(Address(name)): LockId) -> bool {
-    name == LOCK.load(Acquire) as u64
+pub fn has_lock(LockId(name): LockId) -> bool {
+    barred::LEDGER.get().is_some_and(|pages| pages.contains(&name.page()))
 }
 
 /// The job's ledger, if it needs one and has the space.
@@ -107,9 +105,10 @@ pub fn open() -> Option<&'static Ledger> {
             return None;
         };
         let (ledger, lock) = (at(start as usize), LockId(Address(start + 1)));
-        LOCK.store(lock.0.0 as usize, Release);
         let call = |call| _ = runtime::call(call).expect("none of these is refused");
         runtime::holding_handlers(|| {
+            barred::LEDGER
+                .get_or_init(|| Address(start).page()..Address(start + size_of::<Ledger>() as u64).page());
             call(Call::Lock(lock));
             if ledger.run.get() != run {
                 ledger.take_back();

@@ -3,6 +3,7 @@
 use lockclock_tests::{Finished, Running, Sandbox, Signal, signal};
 
 const CONTINUE: &str = "run --nodes 3 --on-failure continue --failure-timeout 1h";
+const DATA: &str = "run --nodes 3 --data data --failure-timeout 1h";
 const KINDS: [&str; 3] = ["word", "large", "once"];
 
 fn start(options: &str, story: &str) -> (Sandbox, Running) {
@@ -63,8 +64,8 @@ fn a_rank_that_finishes_in_such_a_section_leaves_its_mutex_locked() {
 
 #[test]
 fn its_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
-    for (options, more) in [(CONTINUE, Some("word nested")), ("run --nodes 3", None)] {
-        for story in ["word exits", "large exits", "word robust"].into_iter().chain(more) {
+    for options in [CONTINUE, "run --nodes 3"] {
+        for story in ["word exits", "large exits", "word robust", "word nested"] {
             let (_sandbox, job) = start(options, story);
             let job = job.finish();
             let counts = ["found 1 1\n", "repaired\n"].map(|line| job.stdout.matches(line).count());
@@ -74,34 +75,110 @@ fn its_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
     }
 }
 
-#[track_caller]
-fn assert_resumed_job_finds(story: &str, found: &str) {
-    let options = "run --nodes 3 --data data --failure-timeout 1h";
-    let (sandbox, job) = start(options, story);
+#[test]
+fn with_data_such_an_exit_stops_the_job_unless_there_is_no_rest() {
+    for options in [DATA.into(), format!("{DATA} --on-failure continue")] {
+        let (_sandbox, job) = start(&options, "word exits");
+        assert_stopped(&job.finish());
+        let (_sandbox, job) = start(&options, "word exits early");
+        assert_eq!(job.finish().success(), "found 1 0\n".repeat(2));
+    }
+}
+
+fn resume(story: &str) -> Finished {
+    let (sandbox, job) = start(DATA, story);
     holder(&job);
     sandbox.black_out(job);
-    let resumed = sandbox.run(&format!("{options} --resume --ranks 3 -- ./cut_sections once resumed"));
-    assert_eq!(resumed.success(), format!("found {found}\n").repeat(3), "{story}");
+    sandbox.run(&format!("{DATA} --resume --ranks 3 -- ./cut_sections once resumed"))
+}
+
+#[track_caller]
+fn assert_resumed_job_finds(story: &str, found: &str) {
+    assert_eq!(resume(story).success(), format!("found {found}\n").repeat(3), "{story}");
 }
 
 #[test]
 fn a_job_that_resumes_finds_nothing_of_such_a_section() {
-    for story in ["once within", "word within", "large within", "word beside"] {
+    for story in ["word within", "large within", "word beside"] {
         assert_resumed_job_finds(story, "0 0");
     }
 }
 
 #[test]
 fn it_finds_the_changes_whose_sections_were_saved_or_that_were_in_none() {
-    for (story, found) in [
-        ("word after", "1 1"),
-        ("word inner", "1 1"),
-        ("word waits", "1 1"),
-        ("word added", "2 0"),
-        ("word stored", "1 0"),
-    ] {
+    for (story, found) in [("word after", "1 1"), ("word inner", "1 1"), ("word waits", "1 1")] {
         assert_resumed_job_finds(story, found);
     }
+}
+
+#[track_caller]
+fn assert_barred(job: &Finished, output: &str, story: &str) {
+    assert_eq!((job.status.code(), job.stdout.as_str()), (Some(70), output), "{story}: {job:?}");
+    assert!(job.stderr.contains("only part of its section saved"), "{story}: {job:?}");
+}
+
+#[test]
+fn it_is_not_granted_the_lock_of_a_section_that_cannot_be_taken_back() {
+    for story in ["once within", "word added", "word stored"] {
+        assert_barred(&resume(story), "", story);
+    }
+}
+
+/// Ends a job of `resumed_cuts.c` where its story says. Gives what resumes it.
+fn ended(story: &str) -> impl Fn(&str) -> Finished {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/resumed_cuts.c", &["-fopenmp", "-latomic", "-llockclock"]);
+    let job =
+        sandbox.start(&format!("{DATA} --name {} --ranks 2 -- ./resumed_cuts {story}", sandbox.job_name()));
+    holder(&job);
+    sandbox.black_out(job);
+    move |manner| sandbox.run(&format!("{DATA} --resume --ranks 2 -- ./resumed_cuts {manner}"))
+}
+
+#[test]
+fn all_of_a_sections_changes_stand_if_another_rank_has_loaded_one() {
+    for story in ["loaded", "nested", "handler", "thread", "large"] {
+        assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
+    }
+}
+
+#[test]
+fn so_they_do_if_their_own_rank_has_saved_or_handed_over_anything_since() {
+    for story in ["inner", "posted", "barrier", "awaited"] {
+        assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
+    }
+}
+
+#[test]
+fn a_change_whose_old_value_is_not_known_bars_the_lock_too() {
+    for (story, found) in
+        [("plain", "1 2 0\n"), ("once", "0 1 1\n"), ("libgomp", "0 0 0\n"), ("huge", "1 1 0\n")]
+    {
+        assert_barred(&ended(story)("resumed"), found, story);
+    }
+}
+
+#[test]
+fn two_open_sections_changes_of_one_word_are_both_taken_back() {
+    assert_eq!(ended("open")("resumed").success(), "0 0 0\nlocked\n");
+}
+
+#[test]
+fn a_lock_stays_barred_in_later_jobs_until_it_is_set_up_anew() {
+    let resume = ended("added");
+    for turn in ["first", "second"] {
+        assert_barred(&resume("resumed"), "1 2 0\n", turn);
+    }
+    for manner in ["repaired", "resumed"] {
+        assert_eq!(resume(manner).success(), "1 2 0\nlocked\n");
+    }
+}
+
+#[test]
+fn a_job_that_resumes_one_without_atomics_complains_of_nothing() {
+    let job = resume("none after");
+    assert!(!job.stderr.contains("is full"), "{job:?}");
+    job.success();
 }
 
 /// Asserts that each look found just the sections that had come to their unlocks. Gives how many workers died, and whether one did so

@@ -10,13 +10,18 @@
 use super::fatal::fatal;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{calls, host};
-use lockclock_memory::Address;
+use lockclock_memory::{Address, Page};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::{Ending, Mode, Welcome};
+use std::ops::Range;
+use std::sync::OnceLock;
 
 /// No lock of any kind begins with it otherwise.
 const MARK: u32 = 0xBA77_ED01;
+
+/// The pages of the [ledger](crate::ledger), whose receipts are no writes of the program's.
+pub(crate) static LEDGER: OnceLock<Range<Page>> = OnceLock::new();
 
 /// A reader's seat is named by the address of its read-write lock, with its number in the bits from this one up.
 pub const ADDRESS_BITS: u32 = 47;
@@ -94,7 +99,14 @@ pub(super) fn bar_open_sections() {
         return;
     }
     let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");
+    // That finds the latest writes.
+    call(Call::PublishAroundSections);
     if is_kept_on_disk() {
+        let is_ledgers = |page| LEDGER.get().is_some_and(|pages| pages.contains(&page));
+        if on_private_stack(|| with_driver(|it| it.worker().unsaved_pages().all(is_ledgers))) {
+            // There is no rest. The node keeps the locks.
+            return;
+        }
         // To save the rest would bar the lock in every later job, where the part that has been saved can mostly be taken back.
         let reason = super::privately(|| {
             let Welcome { job, worker, .. } = &runtime().welcome;
@@ -106,15 +118,7 @@ pub(super) fn bar_open_sections() {
         });
         return call(Call::Ask(Question::End { status: Ending::FAILED, reason: Some(reason) }));
     }
-    // That finds the latest writes.
-    call(Call::PublishAroundSections);
-    let (cut, begun): (Vec<_>, Vec<_>) = on_private_stack(|| {
-        with_driver(|it| (it.worker().cut_sections().collect(), it.worker().begun_sections().collect()))
-    });
-    // An inner section that is still whole is to be discarded, unless the node would keep its lock too.
-    let is_outlived = runtime().welcome.job.outlives_workers();
-    let saves_rest = is_outlived || begun == cut;
-    let locks = if saves_rest { begun } else { cut };
+    let locks: Vec<_> = on_private_stack(|| with_driver(|it| it.worker().begun_sections().collect()));
     for &lock in &locks {
         // An inner section saves the mark alone. No object has this address, and no atomic's lock.
         let inner = LockId(Address(lock.0.0 + 2));
@@ -123,10 +127,9 @@ pub(super) fn bar_open_sections() {
         unsafe { mark(lock) };
         call(Call::UnlockOwn(inner));
     }
-    let saved = locks.first().copied().filter(|_| saves_rest);
-    call(saved.map_or(Call::PublishAroundSections, Call::PublishSection));
+    call(locks.first().copied().map_or(Call::PublishAroundSections, Call::PublishSection));
     call(Call::Ask(Question::Orphan));
-    if is_outlived {
+    if runtime().welcome.job.outlives_workers() {
         locks.into_iter().rev().map(Call::UnlockOwn).for_each(call);
     }
 }

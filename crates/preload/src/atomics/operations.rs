@@ -115,7 +115,12 @@ fn update_in_rank(word: Word, change: impl Fn(u128) -> Option<u128> + Copy) -> u
             || !ranks::is_in_doubt(word)
             || ranks::change(&[word.range()], || word.load()) == old
     };
-    without_change(word, &change, synchronisation::publish)
+    // A load would keep a job that resumes from taking back the change before this one, even along with this one.
+    let glance = word.load();
+    let may_keep = change(glance).is_none_or(|new| new == glance);
+    may_keep
+        .then(|| without_change(word, &change, synchronisation::publish))
+        .flatten()
         .filter(stands)
         .unwrap_or_else(|| ranks::update(word, || word.update(change)))
 }

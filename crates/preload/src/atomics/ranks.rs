@@ -12,7 +12,7 @@ use crate::base::{actions, cuts, layout, signals, stop};
 use crate::synchronisation::insist;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::{ledger, runtime};
-use lockclock_memory::Address;
+use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::worker::Worker;
@@ -200,11 +200,18 @@ fn before_call(call: &Call) {
     };
     if MAY_BE_TAKEN_BACK.get()
         && runtime::inspect(leaves_cut)
+        && saved.is_none_or(has_written_under)
         && let Some(ledger) = ledger::open()
     {
         MAY_BE_TAKEN_BACK.set(false);
         atomically(&[], || ledger.let_own_stand());
     }
+}
+
+fn has_written_under(lock: LockId) -> bool {
+    // That finds the latest writes.
+    insist(Call::PublishAroundSections);
+    runtime::inspect(move |worker| worker.has_written_under(lock))
 }
 
 /// A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
@@ -286,16 +293,23 @@ pub(super) fn atomically<T>(operands: &[Range<usize>], work: impl FnOnce() -> T)
 fn lock_all_words(operands: &[Range<usize>]) {
     runtime::never_wait_under(ALL_WORDS);
     loop {
-        for byte in operands.iter().filter(|it| runtime::is_held_back(it)).cloned().flatten() {
+        for byte in operands.iter().filter(|it| is_held_back(it)).cloned().flatten() {
             // SAFETY: the program was about to use it.
             unsafe { (byte as *const u8).read_volatile() };
         }
         insist(Call::Lock(ALL_WORDS));
-        if !operands.iter().any(runtime::is_held_back) {
+        if !operands.iter().any(is_held_back) {
             return;
         }
         insist(Call::UnlockOwn(ALL_WORDS));
     }
+}
+
+fn is_held_back(bytes: &Range<usize>) -> bool {
+    bytes
+        .clone()
+        .step_by(PAGE_SIZE)
+        .any(|start| runtime::is_held_back(&(start..bytes.end.min(start + PAGE_SIZE))))
 }
 
 /// Makes the atomic instruction that has trapped. False for any other trap.
