@@ -19,7 +19,7 @@ An update also began with a load, which let another rank's open change stand eve
 With a bar to fall back on, a rank's initialiser is saved at once under `--data` too. That ends its deadlock.
 
 An exit in a cut section with unsaved writes stops a job with `--data`. Saving the rest would bar the lock for good, where a resume can mostly take the change back.
-Under `stop`, an inner section's writes are the outer one's too, so they are now saved with it, as on one machine.
+Under `stop`, an inner section is now saved with the outer one, as on one machine, if that has unsaved writes from before it. We first did so always, but a test holds us to the promise that a whole section is discarded.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 /* Ranks with an atomic or an initialiser within a section. Rank 1 prints its process's number where it is to be killed, and the others
  * then take its lock.
  *
- * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|added|stored [early] */
+ * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|deepens|added|stored [early] */
 #include <errno.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -29,11 +29,12 @@ static void hold(void) {
     if (is("once")) pthread_once(&list->once, lengthen);
     if (is("nested")) pthread_mutex_lock(&list->other);
     if (!words[3]) list->pick = 1;
+    if (is("deepens")) pthread_mutex_lock(&list->other), list->size.rest[0] = 1;
     if (is("beside")) pthread_mutex_lock(&list->other), pthread_mutex_unlock(&list->other);
     if (is("inner") || is("after")) pthread_mutex_unlock(&list->lock);
     if (is("waits")) pthread_cond_timedwait(&list->never, &list->lock, &(struct timespec){0}), list->pick = 2;
     fclose(fopen("held", "w"));
-    if (is("exits") || is("robust") || is("nested")) exit(0);
+    if (is("exits") || is("robust") || is("nested") || is("deepens")) exit(0);
     while ((is("added") || is("stored")) && access("changed", F_OK)) usleep(1000);
     printf("%d\n", getpid());
     fflush(stdout);
@@ -54,7 +55,7 @@ int main(int argc, char **argv) {
         else __atomic_store_n(&list->size.length, 1, __ATOMIC_RELAXED);
         fclose(fopen("changed", "w"));
     }
-    if (is("exits") || is("nested")) {
+    if (is("exits") || is("nested") || is("deepens")) {
         lockclock_barrier();
         dprintf(1, "found %ld %ld\n", list->size.length, list->pick);
         return pthread_mutex_trylock(&list->lock) != EBUSY || (is("nested") && pthread_mutex_trylock(&list->other) != EBUSY);

@@ -64,8 +64,8 @@ fn a_rank_that_finishes_in_such_a_section_leaves_its_mutex_locked() {
 
 #[test]
 fn its_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
-    for options in [CONTINUE, "run --nodes 3"] {
-        for story in ["word exits", "large exits", "word robust", "word nested"] {
+    for (options, more) in [(CONTINUE, Some("word nested")), ("run --nodes 3", None)] {
+        for story in ["word exits", "large exits", "word robust", "word deepens"].into_iter().chain(more) {
             let (_sandbox, job) = start(options, story);
             let job = job.finish();
             let counts = ["found 1 1\n", "repaired\n"].map(|line| job.stdout.matches(line).count());

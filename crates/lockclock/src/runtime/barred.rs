@@ -118,7 +118,15 @@ pub(super) fn bar_open_sections() {
         });
         return call(Call::Ask(Question::End { status: Ending::FAILED, reason: Some(reason) }));
     }
-    let locks: Vec<_> = on_private_stack(|| with_driver(|it| it.worker().begun_sections().collect()));
+    let (cut, begun): (Vec<_>, Vec<_>) = on_private_stack(|| {
+        with_driver(|it| (it.worker().cut_sections().collect(), it.worker().begun_sections().collect()))
+    });
+    // An inner section that is still whole is to be discarded, unless the node would keep its lock too, or earlier writes would go with it.
+    let is_outlived = runtime().welcome.job.outlives_workers();
+    let follows_unsaved =
+        |&inner: &LockId| on_private_stack(|| with_driver(|it| it.worker().has_unsaved_outside(inner)));
+    let saves_rest = is_outlived || begun.iter().find(|lock| !cut.contains(lock)).is_none_or(follows_unsaved);
+    let locks = if saves_rest { begun } else { cut };
     for &lock in &locks {
         // An inner section saves the mark alone. No object has this address, and no atomic's lock.
         let inner = LockId(Address(lock.0.0 + 2));
@@ -127,9 +135,10 @@ pub(super) fn bar_open_sections() {
         unsafe { mark(lock) };
         call(Call::UnlockOwn(inner));
     }
-    call(locks.first().copied().map_or(Call::PublishAroundSections, Call::PublishSection));
+    let saved = locks.first().copied().filter(|_| saves_rest);
+    call(saved.map_or(Call::PublishAroundSections, Call::PublishSection));
     call(Call::Ask(Question::Orphan));
-    if runtime().welcome.job.outlives_workers() {
+    if is_outlived {
         locks.into_iter().rev().map(Call::UnlockOwn).for_each(call);
     }
 }

@@ -54,6 +54,11 @@ impl Worker {
         self.writes.sections.iter().any(|section| section.lock == lock && section.builds_on_outer)
     }
 
+    /// Whether outer sections have unsaved bytes from before this lock was taken.
+    pub fn has_unsaved_outside(&self, lock: LockId) -> bool {
+        self.builds_on_outer(lock) || self.writes.unreleased_outside(Some(lock)).next().is_some()
+    }
+
     /// The bytes that an unlock of this lock would have saved at the worker's last lock call or publication.
     pub fn written_under(&self, lock: LockId) -> impl Iterator<Item = Range<Address>> {
         self.writes.sections.iter().filter(move |section| section.lock == lock).flat_map(Section::written)
