@@ -85,6 +85,18 @@ fn with_data_such_an_exit_stops_the_job_unless_there_is_no_rest() {
     }
 }
 
+#[test]
+fn a_handlers_atomic_may_interrupt_an_unlock() {
+    for options in ["run --nodes 3", DATA] {
+        let sandbox = Sandbox::new();
+        sandbox.compile_marked("tests/programs/ticking_sections.c", &["-llockclock"]);
+        assert_eq!(
+            sandbox.run(&format!("{options} --ranks 2 -- ./ticking_sections")).success(),
+            "300\n300\n"
+        );
+    }
+}
+
 fn resume(story: &str) -> Finished {
     let (sandbox, job) = start(DATA, story);
     holder(&job);

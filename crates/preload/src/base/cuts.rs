@@ -77,6 +77,10 @@ fn call(call: Call) {
 
 /// To be called before a lock of the runtime's saves something that the program has written. A rank's exit discards its sections in any job.
 pub fn before_saving() {
+    // A handler's first call lets the one that it has interrupted end, which may be an unlock.
+    if runtime::is_in_call() {
+        call(Call::Alive(me()));
+    }
     let section = if ACTIVE.get() { section_around(None) } else { any_section_around(None) };
     section.map(Call::Cut).into_iter().for_each(call);
 }
