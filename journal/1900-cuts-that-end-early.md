@@ -16,3 +16,9 @@ The cut stays if the thread has locked, posted or waited meanwhile, since it may
 
 Only threads under `continue` pay. Each atomic load looks at the table twice. The first use of a word that another thread has changed within a section takes the table's lock, and so does listing one.
 Ending a cut takes that lock twice and asks the registry once, and the section's next change asks again.
+
+| Three threads, on a loaded machine; two runs each | Before | After |
+|---|---|---|
+| 100 sections each that copy one `shared_ptr` | 6.5, 6.2 s | 9.3, 6.8 s |
+| 100 that add to one count | 3.2, 2.6 s | 3.5, 4.3 s |
+| 50 million atomic loads | 1.0, 1.0 s | 2.2, 2.2 s |

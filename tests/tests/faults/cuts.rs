@@ -91,8 +91,8 @@ fn a_handlers_atomic_may_interrupt_an_unlock() {
         let sandbox = Sandbox::new();
         sandbox.compile_marked("tests/programs/ticking_sections.c", &["-llockclock"]);
         assert_eq!(
-            sandbox.run(&format!("{options} --ranks 2 -- ./ticking_sections")).success(),
-            "300\n300\n"
+            sandbox.run(&format!("{options} --ranks 3 -- ./ticking_sections")).success(),
+            "900\n".repeat(3)
         );
     }
 }
