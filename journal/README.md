@@ -383,9 +383,9 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [1961. The checkpoint from before a signal is kept](1961-the-checkpoint-from-before-a-signal.md)
 - [The rest of a cut section](2020-the-rest-of-a-cut-section.md)
 - [What the fixes up to `ee162e17` cost](2060-what-these-fixes-cost.md)
+- [What a resume may take back](2140-what-a-resume-may-take-back.md)
 - [Signs within sections, and stores that leave no trace](2180-signs-in-handlers-and-sections.md)
 - [Polls for a setting, and for a later task](2181-polls-in-threads-programs.md)
 - [Steering a new thread's loader](2160-steering-a-new-threads-loader.md)
 - [Strangers' stacks](2161-strangers-stacks.md)
-||||||| 604017c8
 - [Settling the documents](2200-settling-the-documents.md)
