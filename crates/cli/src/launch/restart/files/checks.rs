@@ -58,13 +58,15 @@ pub fn verify(duty: &Duty) -> Result<(), String> {
 
 /// Fails if going back would erase what another program has written, or take a file from under it.
 pub fn check_others(duty: &Duty, users: &Users, guards: &Guards, is_resumed: bool) -> Result<(), String> {
+    // This may wait, so it comes first. But what another has written is the better reason.
+    let is_unused = check_nothing_is_in_use(duty, users, guards);
     if !duty.is_begun {
         foreign::check(duty, is_resumed).map_err(|why| match is_resumed {
             true => format!("{why}. If they have only been copied, set {TRUST_VARIABLE}=1"),
             false => why,
         })?;
     }
-    check_nothing_is_in_use(duty, users, guards)
+    is_unused
 }
 
 /// Fails if another program uses a file that the job has made, and that going back can neither remove nor leave.
@@ -82,7 +84,7 @@ fn check_nothing_is_in_use(duty: &Duty, users: &Users, guards: &Guards) -> Resul
             && let Ok(Some(now)) = look(path)
             && now.is_file()
             && !moved.contains(&birth_of(&now))
-            && users.has_other(path, &now, false)
+            && users.has_lasting_other(path, &now)
         {
             return Err(format!(
                 "another program has locked {} or is writing to it, and going back would remove it; the files are left as they are",

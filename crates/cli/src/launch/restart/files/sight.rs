@@ -45,10 +45,16 @@ fn obstacle_now(pid: u32, change: &Change) -> Option<&'static str> {
 
 /// Whether it lives, but has called `prctl(PR_SET_DUMPABLE, 0)` or has lost its first thread.
 fn is_closed(pid: u32) -> bool {
-    let has_memory =
-        |thread: fs::DirEntry| fs::read(thread.path().join("statm")).is_ok_and(|it| !it.starts_with(b"0 "));
-    fs::read_link(format!("/proc/{pid}/root")).is_err()
-        && fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.flatten().any(has_memory))
+    fs::read_link(format!("/proc/{pid}/root")).is_err() && lives(pid)
+}
+
+pub fn lives(pid: u32) -> bool {
+    fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|all| all.flatten().any(|it| has_memory(&it.path())))
+}
+
+/// Takes a thread's folder in `/proc`.
+pub fn has_memory(thread: &Path) -> bool {
+    fs::read(thread.join("statm")).is_ok_and(|it| !it.starts_with(b"0 "))
 }
 
 /// Whether an open file has a name, but the one by which it was opened does not lead to it.

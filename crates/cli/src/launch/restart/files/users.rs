@@ -5,23 +5,41 @@
 //!
 //! On a machine's own disk the kernel knows who has a file open, and tells by refusing a lease. A file server knows only of locks.
 //! There a writer on another machine gets an error once the file is gone.
+//!
+//! A process that is ending shows neither its descriptors nor whose it is, but keeps its files until its memory has been freed.
+//! The workers of a lost machine that shares this kernel may be doing that just now. So a user who cannot be seen is given time.
 
 use super::locks::{is_refused, lost_with_machines};
 use super::names::is_local;
-use super::sight::{descriptors_on, flags_of};
+use super::sight::{descriptors_on, flags_of, has_memory, lives};
 use lockclock_protocol::restart::{Lock, UndoLog};
 use lockclock_sys::file_locks::is_open_elsewhere;
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::os::fd::{AsFd, RawFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// How long users who cannot be seen are waited for, over all files, and how long while some process is ending.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_WITH_ENDING: Duration = Duration::from_secs(60);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
+
+/// Who uses a file, other than the job's living processes.
+#[derive(Clone, Copy, PartialEq)]
+enum User {
+    Stranger,
+    Unseen,
+}
 
 pub struct Users<'a> {
     /// The inodes on which a lost machine may have left a lock.
     stale: BTreeSet<u64>,
     /// Whether a process is the job's, as on a machine that shares this kernel and is frozen.
     is_own: &'a dyn Fn(u32) -> bool,
+    first_wait: OnceCell<Instant>,
 }
 
 fn is_open(path: &Path, is_writing: bool) -> Option<bool> {
@@ -32,11 +50,35 @@ fn is_open(path: &Path, is_writing: bool) -> Option<bool> {
 
 impl<'a> Users<'a> {
     pub fn new(log: &UndoLog, is_own: &'a dyn Fn(u32) -> bool) -> Self {
-        Self { stale: lost_with_machines(log).into_iter().map(|it| it.inode).collect(), is_own }
+        let stale = lost_with_machines(log).into_iter().map(|it| it.inode).collect();
+        Self { stale, is_own, first_wait: OnceCell::new() }
     }
 
     /// Whether another program has this file locked, or open for writing. If it `may_be_awaited`, any who has it open counts.
     pub fn has_other(&self, path: &Path, now: &Metadata, may_be_awaited: bool) -> bool {
+        self.outlasts(Duration::ZERO, || self.user(path, now, may_be_awaited))
+    }
+
+    /// The same, where the answer would stop the job. It also waits for a worker that is ending in another container.
+    /// What others write meanwhile must be looked for afterwards.
+    pub fn has_lasting_other(&self, path: &Path, now: &Metadata) -> bool {
+        self.outlasts(PATIENCE, || self.user(path, now, false))
+    }
+
+    fn outlasts(&self, patience: Duration, user: impl Fn() -> Option<User>) -> bool {
+        let (mut found, mut may_go) = (user(), true);
+        while found == Some(User::Unseen) && may_go {
+            let waited = self.first_wait.get_or_init(Instant::now).elapsed();
+            may_go = waited < patience || waited < PATIENCE_WITH_ENDING && processes().any(is_ending);
+            if may_go {
+                std::thread::sleep(BETWEEN_LOOKS);
+            }
+            found = user();
+        }
+        found.is_some()
+    }
+
+    fn user(&self, path: &Path, now: &Metadata, may_be_awaited: bool) -> Option<User> {
         let is_locked = || {
             let lock = |bytes| Lock {
                 holder: (0, 0),
@@ -51,9 +93,9 @@ impl<'a> Users<'a> {
             Some(false) => false,
             Some(true) => may_be_awaited || is_open(path, true) == Some(true) || is_locked(),
             None if !self.stale.contains(&now.ino()) && is_locked() => true,
-            None => return may_be_awaited && self.has_only_own(now) == Some(false),
+            None => return may_be_awaited.then(|| self.opener(now))?.filter(|&it| it == User::Stranger),
         };
-        is_used && self.has_only_own(now) != Some(true)
+        is_used.then(|| self.opener(now))?
     }
 
     /// Whether any process of this kernel's may have it open for writing.
@@ -65,19 +107,53 @@ impl<'a> Users<'a> {
     pub fn is_kept_open(&self, file: &Metadata) -> bool {
         let writes =
             |pid, number| flags_of(pid, number).is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY);
-        openings(file)
-            .any(|(pid, number)| pid == std::process::id() || writes(pid, number) && !(self.is_own)(pid))
+        openings(file).any(|(pid, number)| {
+            pid == std::process::id() || writes(pid, number) && self.is_strangers(pid) == Some(true)
+        })
     }
 
-    /// If some processes can be seen to have it open, whether all those are the job's.
-    fn has_only_own(&self, file: &Metadata) -> Option<bool> {
-        openings(file).map(|(pid, _)| (self.is_own)(pid)).min()
+    /// For a file that is in use. Nobody, if only the job's processes can be seen to have it open.
+    fn opener(&self, file: &Metadata) -> Option<User> {
+        match openings(file).filter_map(|(pid, _)| self.is_strangers(pid)).max() {
+            Some(has_stranger) => has_stranger.then_some(User::Stranger),
+            None => Some(User::Unseen),
+        }
     }
+
+    /// That cannot be told of a process that has given up its memory.
+    fn is_strangers(&self, pid: u32) -> Option<bool> {
+        if (self.is_own)(pid) {
+            Some(false)
+        } else {
+            has_memory(format!("/proc/{pid}").as_ref()).then_some(true)
+        }
+    }
+}
+
+fn processes() -> impl Iterator<Item = u32> {
+    fs::read_dir("/proc")
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(|it| it.file_name().to_str()?.parse().ok())
+}
+
+/// Whether it has begun to exit, and some thread of it is not yet a zombie.
+fn is_ending(pid: u32) -> bool {
+    /// From `linux/sched.h`.
+    const PF_EXITING: u32 = 4;
+    let status = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let fields = Vec::from_iter(status.rsplit(')').take(1).flat_map(str::split_whitespace));
+    let [Some(&state), Some(flags), Some(&threads)] = [0, 6, 17].map(|index| fields.get(index)) else {
+        return false;
+    };
+    flags.parse().is_ok_and(|flags: u32| flags & PF_EXITING != 0)
+        && (state != "Z" || threads != "1")
+        && !lives(pid)
 }
 
 /// The processes that can be seen to have a file open, each with its descriptor.
 fn openings(file: &Metadata) -> impl Iterator<Item = (u32, RawFd)> {
-    let all = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let all = all.filter_map(|it| it.file_name().to_str()?.parse().ok());
-    all.flat_map(|pid| descriptors_on(pid, file).map(move |number| (pid, number)))
+    processes().flat_map(|pid| descriptors_on(pid, file).map(move |number| (pid, number)))
 }
