@@ -376,6 +376,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Who has taken a name away?](1981-who-has-taken-a-name.md)
 - [Where a command leads](1982-where-a-command-leads.md)
 - [Giving a name back](2100-giving-a-name-back.md)
+- [A way through the bin](2101-a-way-through-the-bin.md)
 - [Finding the output's file behind other programs](1940-finding-the-outputs-file.md)
 - [What a loop gives its commands](1941-what-a-loop-gives-its-commands.md)
 - [1960. A signal waits until the program is ready for it again](1960-a-signal-waits-until-the-program-is-ready.md)

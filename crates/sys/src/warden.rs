@@ -92,7 +92,7 @@ pub enum FromWorker {
         number: u64,
         /// What it does.
         change: Change,
-        /// Whether it may be answered by [`ToWorker::Mark`] or [`ToWorker::Bin`].
+        /// Whether it may be answered by [`ToWorker::Mark`], [`ToWorker::Bin`] or a [`ToWorker::Detour`] with a link.
         can_mark: bool,
     },
     /// Not answered: that call has been made, and stands.
@@ -190,6 +190,9 @@ pub enum ToWorker {
     Mark(Duration),
     /// The same, and the file is to be renamed to this before it is unlinked.
     Bin(Duration, OsString),
+    /// The same, and the call's names are to begin with this way to the root. If that has a link whose time of access is to tell
+    /// whether the call has succeeded, that is named too.
+    Detour(Duration, OsString, Option<OsString>),
     /// The same, and the bytes are to leave the machine before the call returns.
     Flush(Duration),
     /// The name is taken. The call must not be made, since it might find that free by then, of which the log has nothing.

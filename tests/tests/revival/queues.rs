@@ -102,3 +102,38 @@ fn a_machine_dies_while_it_completes_them() {
 fn a_machine_dies_when_the_rival_has_the_first() {
     interrupt(|_, count| count > 0);
 }
+
+fn stage_with_one_task() -> Sandbox {
+    let sandbox = stage_of("tests/programs/task_queue.c");
+    sandbox.shell("mkdir -p queue/todo; touch queue/todo/0").finish().success();
+    sandbox
+}
+
+#[test]
+fn a_watcher_is_told_of_a_removal() {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+    let sandbox = stage_with_one_task();
+    if rustix::fs::statvfs(sandbox.path(".")).unwrap().f_flag.contains(rustix::fs::StatVfsMountFlags::NOATIME)
+    {
+        return eprintln!("with noatime, that is a known bug");
+    }
+    let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&events, sandbox.path("queue/todo"), WatchFlags::DELETE).unwrap();
+    let play = Play::on(sandbox, NEVER, "1");
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 512];
+    assert_eq!(inotify::Reader::new(events, &mut buffer).next().unwrap().file_name(), Some(c"0"));
+    play.go_back();
+    play.open("one");
+    assert_eq!(play.job.finish().success(), "0\n");
+}
+
+#[test]
+fn a_task_that_the_job_was_not_allowed_to_take_does_not_come_back() {
+    let sandbox = stage_with_one_task();
+    sandbox.shell("chmod a-w queue/todo").finish().success();
+    let play = Play::on(sandbox, NEVER, "1");
+    play.sandbox.shell("chmod u+w queue/todo; rm queue/todo/0").finish().success();
+    play.go_back();
+    play.open("one");
+    assert_eq!(play.job.finish().success(), "");
+}

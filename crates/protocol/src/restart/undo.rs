@@ -383,8 +383,6 @@ pub enum Record {
         birth: Birth,
         /// Its next name.
         to: OsString,
-        /// Whether that is in a directory of the warden's, where it is to be unlinked.
-        is_binned: bool,
     },
     /// This name has come or gone while the job still had the locks of [`Self::Guarding`], so they do not guard it.
     Unguarded(OsString),
@@ -400,6 +398,19 @@ pub enum Record {
     Wing(Box<Wing>),
     /// All have been.
     HandedBack,
+    /// Calls that take a name away may need this directory of a warden's.
+    Bin(OsString),
+    /// One is to go by way of a link there, which then tells that it has been made. Then it has [`Self::Won`].
+    Removing {
+        /// Which call.
+        attempt: Attempt,
+        /// The name.
+        place: Place,
+        /// That link.
+        turnstile: OsString,
+        /// Stands for the kernel that runs the worker.
+        kernel: u32,
+    },
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -439,6 +450,8 @@ impl Record {
             | Self::PutBack
             | Self::Wing(_)
             | Self::HandedBack
+            | Self::Bin(_)
+            | Self::Removing { .. }
             | Self::Spared(_)
             | Self::Remade(..)
             | Self::Drawn(_) => None,
@@ -608,13 +621,11 @@ impl UndoLog {
             .collect()
     }
 
-    /// The directories into which files are [taken](Record::Taking) to be unlinked.
+    /// The directories of each [`Record::Bin`].
     pub fn bins(&self) -> BTreeSet<PathBuf> {
-        let bin_of = |record: &Record| match record {
-            Record::Taking { to, is_binned: true, .. } => Path::new(to).parent().map(Into::into),
-            _ => None,
-        };
-        self.records().filter_map(bin_of).collect()
+        self.records()
+            .filter_map(|it| if let Record::Bin(path) = it { Some(path.into()) } else { None })
+            .collect()
     }
 
     /// Those of an undoing that has yet to be completed.

@@ -437,6 +437,7 @@ impl Host for Machine {
             let has_new_disks = !neighbours.any(|it| heritage.manifest.savers.contains(it));
             if !is_trusted {
                 files::check_written(&duty, |place| is_resumed || has_new_disks && place.disks.is_some())?;
+                files::claims::check_removals(&heritage.undo)?;
                 files::check_workplaces(&heritage.undo, self.term.me(), incarnation.founder)?;
             }
             if is_resumed && !is_trusted {

@@ -185,29 +185,21 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     && !matches!(&change, Change::Directory(name) if resolve(pid, name).is_some_and(|it| claims::loses_setgid(&it)));
                 let claimed = claims::name_claimed_by(pid, &change);
                 let mut is_taken = false;
-                let (attempt, mut is_marked, mut bin) = (Attempt { connection, number }, false, None);
+                let (attempt, mut is_marked, mut route) = (Attempt { connection, number }, false, None);
                 let (_, lease) = while_unmade(term, attempt, |recorder| {
                     let mut records = recorder.prepare_attempt(attempt, id, pid, change.clone());
                     is_taken = claimed.is_some_and(|path| recorder.has_found_taken(&path));
-                    records.extend(match &change {
-                        Change::Move(from, to) => {
-                            recorder.mark_taking(attempt, pid, from, Some(to)).map(|it| it.0)
-                        }
-                        _ if !can_mark => None,
-                        Change::Removal(name) => {
-                            recorder.mark_taking(attempt, pid, name, None).map(|(record, to)| {
-                                bin = Some(to);
-                                record
-                            })
-                        }
-                        _ => recorder.mark(attempt).inspect(|_| is_marked = true),
-                    });
+                    if matches!(change, Change::Move(..) | Change::Removal(_)) {
+                        route = recorder.mark_taking(attempt, pid, &change, can_mark, &mut records);
+                    } else if can_mark {
+                        records.extend(recorder.mark(attempt).inspect(|_| is_marked = true));
+                    }
                     records
                 })?;
                 let answer = if is_taken {
                     ToWorker::Taken
-                } else if let Some(name) = bin {
-                    ToWorker::Bin(lease, name.into())
+                } else if let Some(route) = route {
+                    route.answer(lease)
                 } else if is_marked {
                     ToWorker::Mark(lease)
                 } else {

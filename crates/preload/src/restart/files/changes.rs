@@ -7,7 +7,7 @@ use crate::base::system_calls::Deed;
 use crate::restart::{effects, inherited, untouched};
 use libc::*;
 use lockclock_sys::warden::{self, Change, Name};
-use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
+use rustix::fs::{Access, AtFlags, FileType, OFlags, accessat, fcntl_getfl, fstat, statat, tell};
 use rustix::io::Errno;
 use std::ffi::OsStr;
 use std::os::fd::RawFd;
@@ -110,18 +110,25 @@ fn is_link(Name { directory, path, .. }: &Name) -> bool {
         .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_symlink())
 }
 
-/// Whether a call would remove or rename what is not there. It must then not be made, since another program may put a file
-/// there first, of which the log would have nothing.
-pub(super) fn takes_nothing(call: SystemCall) -> bool {
+/// The error of a call that would remove or rename what is not there. It must then not be made, since another program may put a file
+/// there first, of which the log would have nothing. Nor may the log take `remove`'s vain `unlink` of a directory for its `rmdir`.
+pub(super) fn takes_nothing(call: SystemCall) -> Option<Errno> {
     let name = match call.number {
         SYS_unlink | SYS_rmdir | SYS_rename => name_in(call, AT_FDCWD as usize, 0, false),
         SYS_unlinkat | SYS_renameat | SYS_renameat2 => name_in(call, call.arguments[0], 1, false),
         _ => None,
     };
-    name.is_some_and(|Name { directory, path, .. }| {
-        let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
-        statat(directory, &path, AtFlags::SYMLINK_NOFOLLOW).err() == Some(Errno::NOENT)
-    })
+    let Name { directory, path, .. } = name?;
+    let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
+    let is_unlink =
+        call.number == SYS_unlink || call.number == SYS_unlinkat && call.arguments[2] as c_int == 0;
+    match statat(directory, &path, AtFlags::SYMLINK_NOFOLLOW) {
+        Ok(it) if is_unlink && FileType::from_raw_mode(it.st_mode).is_dir() => {
+            let above = PathBuf::from(path).join("..");
+            accessat(directory, above, Access::WRITE_OK, AtFlags::empty()).ok().map(|()| Errno::ISDIR)
+        }
+        found => found.err().filter(|&it| it == Errno::NOENT),
+    }
 }
 
 pub(super) fn change_of(call: SystemCall) -> Option<Change> {

@@ -1,6 +1,6 @@
 //! A file that is made with `O_EXCL`, or a directory, may be a claim for which another job is racing. If this machine is lost
 //! around that call, going back must know whose it is. So it is made with the sticky bit, and has that until the log says that it
-//! is this job's. An `unlink` may be a claim too, so the file waits in a bin of the warden's for as long.
+//! is this job's. A removal may be a claim too, so a bin of the warden's has the link that it went through for as long, or else the file.
 
 use crate::base::context::Flag;
 use crate::base::system_call::{SystemCall, borrow};
@@ -18,13 +18,15 @@ static IS_IN_VAIN: Flag = Flag::new();
 static HAS_NO_BIN: Flag = Flag::new();
 
 pub(super) fn can_bin(call: SystemCall) -> bool {
-    !HAS_NO_BIN.get()
-        && (call.number == SYS_unlink || call.number == SYS_unlinkat && call.arguments[2] as c_int == 0)
+    !HAS_NO_BIN.get() && [SYS_unlink, SYS_unlinkat, SYS_rmdir].contains(&call.number)
 }
 
 /// Renames what such a call would remove to this name, which ends with a zero.
 pub(super) fn bin(call: SystemCall, name: &[u8]) -> Result<usize, Errno> {
-    let ([first, second, ..], here) = (call.arguments, AT_FDCWD as usize);
+    let ([first, second, flags, ..], here) = (call.arguments, AT_FDCWD as usize);
+    if call.number == SYS_rmdir || call.number == SYS_unlinkat && flags as c_int != 0 {
+        return Err(Errno::NOTDIR);
+    }
     let [directory, path] = if call.number == SYS_unlink { [here, first] } else { [first, second] };
     // SAFETY: both are strings.
     let rename =
@@ -32,7 +34,18 @@ pub(super) fn bin(call: SystemCall, name: &[u8]) -> Result<usize, Errno> {
     rename.make_raw().inspect_err(|&error| HAS_NO_BIN.set(error == Errno::XDEV))
 }
 
-/// Unlinks it there. If that fails, it goes with the bin.
+/// Has a link say again that no call has gone through it.
+pub(super) fn reset_turnstile(name: &[u8]) {
+    let never = [timespec { tv_sec: 0, tv_nsec: 0 }; 2];
+    let [name, never] = [name.as_ptr().expose_provenance(), never.as_ptr().expose_provenance()];
+    // SAFETY: they are a string and two times.
+    _ = unsafe {
+        SystemCall::new(SYS_utimensat, [AT_FDCWD as usize, name, never, AT_SYMLINK_NOFOLLOW as usize])
+    }
+    .make_raw();
+}
+
+/// Unlinks either in the bin. If that fails, it goes with the bin.
 pub(super) fn unlink_binned(name: Vec<u8>) {
     // SAFETY: it is a string.
     _ = unsafe { SystemCall::new(SYS_unlink, [name.as_ptr().expose_provenance()]) }.make_raw();

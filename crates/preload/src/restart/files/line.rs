@@ -87,6 +87,8 @@ pub(super) enum Verdict {
     IsToBeMarked,
     /// By way of this name, which ends with a zero.
     IsToBeBinned(Vec<u8>),
+    /// By this way, and through that link, whose name ends with a zero.
+    HasDetour(Vec<u8>, Option<Vec<u8>>),
     IsToBeFlushed,
     IsMade,
     IsTaken,
@@ -102,11 +104,13 @@ pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
         LEASE_END.store(end.as_nanos() as u64, Relaxed);
         verdict
     };
+    let with_zero = |name: OsString| [name.as_encoded_bytes(), &[0]].concat();
     match query(message) {
         ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
         ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
-        ToWorker::Bin(end, name) => {
-            until(end, Verdict::IsToBeBinned([name.as_encoded_bytes(), &[0]].concat()))
+        ToWorker::Bin(end, name) => until(end, Verdict::IsToBeBinned(with_zero(name))),
+        ToWorker::Detour(end, way, link) => {
+            until(end, Verdict::HasDetour(way.into_encoded_bytes(), link.map(with_zero)))
         }
         ToWorker::Flush(end) => until(end, Verdict::IsToBeFlushed),
         ToWorker::Taken => Verdict::IsTaken,

@@ -4,6 +4,7 @@
 
 mod changes;
 mod claims;
+mod detours;
 mod line;
 mod listings;
 mod looks;
@@ -155,8 +156,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     let make = || {
         if is_refused_rename(call) {
             return Err(Errno::EXIST);
-        } else if runtime::privately(|| takes_nothing(call)) {
-            return Err(Errno::NOENT);
+        } else if let Some(error) = runtime::privately(|| takes_nothing(call)) {
+            return Err(error);
         } else if call
             .taken_from()
             .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
@@ -165,7 +166,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
-        let (mut attempt, mut marked, mut write) = (None, None, None);
+        let (mut attempt, mut marked, mut write, mut detour) = (None, None, None, None);
         let announce = |change: Change| match change.is_contestable() {
             true => {
                 marked = claims::marked(call, &change);
@@ -186,13 +187,22 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
             Some(Verdict::IsToBeBinned(name)) => {
-                let unlink = || unlink_by_bin(attempt.expect("it has been announced"), call, name);
-                return runtime::privately(unlink).inspect_err(|_| needs_no_bin.set(true));
+                let remove = || remove_with_trace(attempt, name, |name| claims::bin(call, name));
+                return runtime::privately(remove).inspect_err(|_| needs_no_bin.set(true));
             }
+            Some(Verdict::HasDetour(way, Some(link))) => {
+                let remove =
+                    move || remove_with_trace(attempt, link, |link| pass_turnstile(call, &way, link));
+                return runtime::privately(remove).inspect_err(|&it| needs_no_bin.set(it != Errno::NOTEMPTY));
+            }
+            Some(Verdict::HasDetour(way, None)) => detour = Some(way),
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let mut result = make_in_two_steps(call).unwrap_or_else(|| make_plainly(call));
+        let mut result = match detour {
+            Some(way) => detours::make_anyhow(call, way),
+            None => make_in_two_steps(call).unwrap_or_else(|| make_plainly(call)),
+        };
         if let Some(write) = write {
             result = runtime::privately(|| write.conclude(result));
         }
@@ -213,9 +223,21 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
 }
 
-fn unlink_by_bin(attempt: u64, call: SystemCall, name: Vec<u8>) -> Result<usize, Errno> {
+/// The link tells only that the call was begun. So it is not begun if a rival has come first.
+fn pass_turnstile(call: SystemCall, way: &[u8], link: &[u8]) -> Result<usize, Errno> {
+    takes_nothing(call).map_or(Ok(()), Err)?;
+    detours::make(call, way).inspect_err(|_| claims::reset_turnstile(link))
+}
+
+/// Runs `remove`, which leaves a trace under this name in a bin. That stays until the log has the outcome.
+fn remove_with_trace(
+    attempt: Option<u64>,
+    name: Vec<u8>,
+    remove: impl FnOnce(&[u8]) -> Result<usize, Errno>,
+) -> Result<usize, Errno> {
+    let attempt = attempt.expect("it has been announced");
     hold_lease();
-    claims::bin(call, &name).inspect_err(|_| _ = ask_for_lease(&FromWorker::Refused(attempt)))?;
+    remove(&name).inspect_err(|_| _ = ask_for_lease(&FromWorker::Refused(attempt)))?;
     notify(&FromWorker::Kept(attempt));
     // The warden answers this once it has logged the outcome.
     ask_for_lease(&FromWorker::Renew);
@@ -223,10 +245,12 @@ fn unlink_by_bin(attempt: u64, call: SystemCall, name: Vec<u8>) -> Result<usize,
     Ok(0)
 }
 
-/// Tells the warden whether another program may have come before an attempt.
+/// Tells the warden whether another program may have come before an attempt, or may do what this one must not.
 fn conclude(number: u64, call: SystemCall, result: Result<usize, Errno>) {
-    if matches!(result, Err(Errno::EXIST | Errno::NOENT | Errno::NOTEMPTY | Errno::ADDRINUSE))
-        || result.is_err() && locks::may_try(call)
+    if matches!(
+        result,
+        Err(Errno::EXIST | Errno::NOENT | Errno::NOTEMPTY | Errno::ADDRINUSE | Errno::ACCESS | Errno::PERM)
+    ) || result.is_err() && locks::may_try(call)
     {
         ask_for_lease(&FromWorker::Refused(number));
     } else {

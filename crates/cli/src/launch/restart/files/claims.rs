@@ -3,10 +3,10 @@
 //! Why it is safe. The worker makes it with [`CLAIM_MARK`], and takes that off only once every member has its [`Record::Won`].
 //! So without that record, a thing that lacks the mark is another program's.
 //!
-//! Likewise what the worker renames has its new name until then, and it removes a file by renaming that into a [bin](super::stash) first.
-//! So without that record, another program has taken a thing that has neither name.
+//! Likewise what the worker renames has its new name until then. So without that record, another program has taken a thing that has neither
+//! name. A removal goes through a [turnstile](super::turnstiles), or where there is none, renames its file into a [bin](super::stash) first.
 
-use super::{birth_of, caches, look};
+use super::{birth_of, caches, look, turnstiles};
 use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::{CLAIM_MARK, Change};
 use std::collections::BTreeMap;
@@ -35,7 +35,37 @@ pub fn loses_setgid(path: &Path) -> bool {
 
 /// The attempts whose outcome the log lacks, and that another program has forestalled.
 pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {
-    [made_by_others(log, me, members), taken_by_others(log, me)].concat()
+    let removed = removed_by_others(log).filter(|it| it.2).map(|it| it.0).collect();
+    [made_by_others(log, me, members), taken_by_others(log, me), removed].concat()
+}
+
+/// Fails if it cannot be told who has removed a name.
+pub fn check_removals(log: &UndoLog) -> Result<(), String> {
+    removed_by_others(log).find(|it| !it.2).map_or(Ok(()), |(_, path, _)| {
+        Err(format!(
+            "a machine went down as the job was removing {}, which another program may have removed instead; if none has, set {}=1",
+            path.display(),
+            super::TRUST_VARIABLE
+        ))
+    })
+}
+
+/// Each with its name, and whether that is certain.
+fn removed_by_others(log: &UndoLog) -> impl Iterator<Item = (Attempt, &Path, bool)> {
+    let mut doubtful = BTreeMap::new();
+    for record in log.outstanding() {
+        match record {
+            Record::Removing { attempt, place, turnstile, kernel } => {
+                _ = doubtful.insert(*attempt, (place.path(), Path::new(turnstile), *kernel))
+            }
+            Record::Won(attempt) | Record::Withdrawn(attempt) => _ = doubtful.remove(attempt),
+            Record::Undoing => doubtful.clear(),
+            _ => {}
+        }
+    }
+    doubtful
+        .retain(|_, (path, turnstile, _)| matches!(look(path), Ok(None)) && turnstiles::is_unused(turnstile));
+    doubtful.into_iter().map(|(attempt, (path, _, kernel))| (attempt, path, kernel == *turnstiles::KERNEL))
 }
 
 fn taken_by_others(log: &UndoLog, me: Peer) -> Vec<Attempt> {

@@ -33,6 +33,7 @@ pub mod stash;
 mod survey;
 mod traces;
 mod traits;
+mod turnstiles;
 mod uncopied;
 mod undoing;
 mod users;

@@ -4,13 +4,14 @@
 //! synced if another machine or a power cut could tell, before the records that refer to it are logged. Going back begins only
 //! if all those bytes have their checksums. It is removed once a checkpoint has made its interval void.
 //!
-//! A *bin* is a private directory that is placed and removed in the same way. Files [pass through it](super::claims) as they are removed.
+//! A *bin* is a private directory that is placed and removed in the same way. Calls that take a name away [go through it](super::claims).
 
-use super::FIRST_DIRECTORY;
 use super::names::is_local;
-use lockclock_protocol::restart::OldBytes;
+use super::{FIRST_DIRECTORY, turnstiles};
+use lockclock_protocol::restart::{OldBytes, Record};
 use lockclock_sys::warden::STASH_PREFIX;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, unlinkat};
+use rustix::io::Errno;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -32,9 +33,8 @@ pub struct Stashes {
     /// The job's `--data`. With that they must outlast a power cut.
     pub data: Option<PathBuf>,
     by_device: BTreeMap<u64, Stash>,
-    /// The bin of each device, if it can have one, and how many names in those have been given out.
-    bins: BTreeMap<u64, Option<PathBuf>>,
-    binned: u64,
+    /// The bin of each device, if it can have one.
+    bins: BTreeMap<u64, Option<Bin>>,
     /// Those that have been made since the last [`Self::take_new`].
     new: Vec<PathBuf>,
 }
@@ -44,6 +44,32 @@ struct Stash {
     file: File,
     length: u64,
     synced: u64,
+}
+
+pub struct Bin {
+    path: PathBuf,
+    /// How many have been given out.
+    names: u64,
+    has_turnstiles: Option<bool>,
+}
+
+impl Bin {
+    pub fn free_name(&mut self) -> PathBuf {
+        self.names += 1;
+        self.path.join(self.names.to_string())
+    }
+
+    /// A new one, if they work here.
+    pub fn turnstile(&mut self) -> Option<PathBuf> {
+        let work = *self.has_turnstiles.get_or_insert_with(|| turnstiles::work_in(&self.path));
+        work.then(|| self.free_name()).filter(|it| turnstiles::make(it).is_ok())
+    }
+
+    /// A name for the root that leads through it, or through this turnstile of its.
+    pub fn way(&self, turnstile: Option<&Path>) -> std::ffi::OsString {
+        let start = turnstile.unwrap_or(&self.path);
+        start.join("../".repeat(start.iter().count() - 1)).into()
+    }
 }
 
 fn new_name() -> String {
@@ -142,18 +168,20 @@ impl Stashes {
         })
     }
 
-    /// A free name in a bin on this file's device. No bin lies where programs may be looking for tasks.
-    pub fn name_in_bin(&mut self, original: &Path, device: u64) -> Option<PathBuf> {
+    /// The bin of this file's device. If it is new, that is added to the `records`. None lies where programs may be looking for tasks.
+    pub fn bin(&mut self, original: &Path, device: u64, records: &mut Vec<Record>) -> Option<&mut Bin> {
         let own = FIRST_DIRECTORY.as_deref();
         let bin = self.bins.entry(device).or_insert_with(|| {
             let unused = hiding_places(original, own).into_iter().filter(|it| !is_used(it, original, own));
             let places = self.data.as_deref().into_iter().chain(unused);
             let places = places.filter(|it| it.metadata().is_ok_and(|it| it.dev() == device));
             let make = |path: &PathBuf| fs::DirBuilder::new().mode(0o700).create(path).is_ok();
-            places.map(|it| it.join(new_name())).find(make).inspect(|it| self.new.push(it.clone()))
+            let path = places.map(|it| it.join(new_name())).find(make)?;
+            self.new.push(path.clone());
+            records.push(Record::Bin(path.clone().into()));
+            Some(Bin { path, names: 0, has_turnstiles: None })
         });
-        self.binned += 1;
-        Some(bin.as_ref()?.join(self.binned.to_string()))
+        bin.as_mut()
     }
 
     /// To be called before their records are logged.
@@ -206,7 +234,12 @@ fn remove_bin(path: &Path) -> io::Result<()> {
     for entry in Dir::read_from(&bin)? {
         let entry = entry?;
         if !entry.file_name().to_bytes().starts_with(b".") {
-            unlinkat(&bin, entry.file_name(), AtFlags::empty())?;
+            match unlinkat(&bin, entry.file_name(), AtFlags::empty()) {
+                Err(Errno::ISDIR) => unlinkat(&bin, entry.file_name(), AtFlags::REMOVEDIR),
+                outcome => outcome,
+            }
+            // Other machines are removing it too, and none may go on before it is gone.
+            .or_else(|error| if error == Errno::NOENT { Ok(()) } else { Err(error) })?;
         }
     }
     fs::remove_dir(path)

@@ -5,6 +5,7 @@ mod commands;
 mod contents;
 mod looks;
 mod readings;
+mod takings;
 #[cfg(test)]
 mod tests;
 
@@ -291,29 +292,6 @@ impl Recorder {
         let (_, known) = pending.known.first_key_value().filter(|it| is_posix(it.0))?;
         pending.is_marked = true;
         Some(Record::Claim(attempt, known.place.clone()))
-    }
-
-    /// The same for one that is about to rename what has this name, or to unlink it. Then it is to be renamed to the name that is given.
-    pub fn mark_taking(
-        &mut self,
-        attempt: Attempt,
-        pid: u32,
-        from: &Name,
-        to: Option<&Name>,
-    ) -> Option<(Record, PathBuf)> {
-        let (pending, from) =
-            (self.pending.get_mut(&attempt).filter(|_| !self.has_given_up)?, resolve(pid, from)?);
-        let place = pending.known.get(&from).filter(|_| is_posix(&from))?.place.clone();
-        let now = fs::symlink_metadata(&from).ok()?;
-        // A checkpoint knows a removed file that is open or mapped by its last name.
-        let is_open = || sight::descriptors_on(pid, &now).next().is_some() || sight::maps(pid, &from);
-        let (to, is_binned) = match to {
-            Some(to) => (resolve(pid, to)?, false),
-            None if now.is_file() && !is_open() => (self.stashes.name_in_bin(&from, now.dev())?, true),
-            None => return None,
-        };
-        pending.is_marked = true;
-        Some((Record::Taking { attempt, place, birth: birth_of(&now), to: to.clone().into(), is_binned }, to))
     }
 
     /// Whether the attempt that has just been prepared has found this name taken, and so has no record of it.
