@@ -41,8 +41,8 @@ pub struct Entry {
     sender: AtomicU32,
     /// Whether the program has one for it.
     pub has_handler: AtomicBool,
-    /// Whether one waits that the warden is to send again if the program has not caught up in time.
-    pub is_owed: AtomicBool,
+    /// Whether one waits. Another would be merged with it, and the warden sends it again if the program has not caught up in time.
+    pub is_waiting: AtomicBool,
 }
 
 impl Entry {
@@ -93,7 +93,7 @@ impl Board {
                 direct: AtomicU16::new(0),
                 sender: AtomicU32::new(0),
                 has_handler: AtomicBool::new(false),
-                is_owed: AtomicBool::new(false),
+                is_waiting: AtomicBool::new(false),
             }
         }
         Self([const { entry() }; _])
@@ -103,7 +103,7 @@ impl Board {
     pub fn read(pid: u32, address: u64) -> io::Result<Self> {
         let mut bytes = [0_u8; size_of::<Self>()];
         File::open(format!("/proc/{pid}/mem"))?.read_exact_at(&mut bytes, address)?;
-        let flags = [offset_of!(Entry, has_handler), offset_of!(Entry, is_owed)];
+        let flags = [offset_of!(Entry, has_handler), offset_of!(Entry, is_waiting)];
         bytes.chunks_mut(size_of::<Entry>()).for_each(|entry| flags.iter().for_each(|&at| entry[at] &= 1));
         // SAFETY: it is all integers, but for those.
         Ok(unsafe { bytes.as_ptr().cast::<Self>().read_unaligned() })

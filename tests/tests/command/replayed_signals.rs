@@ -164,3 +164,45 @@ fn sigterm_does_not_wait_for_ever_for_a_handler_that_never_comes_again() {
     job.send("TERM");
     assert_eq!(job.running.map(|it| it.finish().status.code()), [Some(143)]);
 }
+
+#[test]
+fn several_that_wait_for_the_handler_do_not_become_one() {
+    let job = Job::readied(&[], "--failure-timeout 60s -- ./readied");
+    job.says("ready\n", 1);
+    for count in 1..=5 {
+        job.send("USR1");
+        job.says("asked\n", count);
+    }
+    job.go_back(1);
+    job.says("asked\n", 10);
+    assert_eq!(job.finish(), "5\n");
+}
+
+/// The warden is held back, so that it hears neither of the handler nor of the signal before the death.
+#[test]
+fn a_warning_that_had_reached_nobody_waits_for_a_handler_that_no_warden_had_seen() {
+    let job = Job::readied(&[], "--failure-timeout 60s -- ./readied");
+    job.says("begun\n", 1);
+    let [warden, _, main] = job.first_machine();
+    kill(&job.sandbox, "STOP", &format!("{main} {warden}"));
+    job.send("USR1");
+    kill(&job.sandbox, "KILL", &main);
+    kill(&job.sandbox, "CONT", &warden);
+    job.says("asked\n", 1);
+    assert_eq!(job.finish(), "1\n");
+}
+
+#[test]
+fn one_that_was_handled_comes_again_though_the_program_takes_fewer_steps() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/readied.c", &[]);
+    fs::write(sandbox.path("unevenly"), "").unwrap();
+    let job = Job::start(sandbox, "--failure-timeout 60s -- ./readied unevenly");
+    job.says("ready\n", 1);
+    fs::remove_file(job.sandbox.path("unevenly")).unwrap();
+    job.send("USR1");
+    job.says("asked\n", 1);
+    job.go_back(1);
+    job.says("asked\n", 2);
+    assert_eq!(job.finish(), "1\n");
+}

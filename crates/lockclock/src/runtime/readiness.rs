@@ -87,8 +87,8 @@ pub(super) fn hold(header: &Header, index: usize) -> bool {
     let (must_wait, word) =
         (must_wait(index), u64::from(header.sender as u32) << 32 | u64::from(header.user));
     WAITING[index].store(if must_wait { word } else { NOBODY }, SeqCst);
-    let is_outlived = IS_OUTLIVED[index].fetch_and(must_wait, SeqCst);
-    BOARD.0[index].is_owed.store(must_wait && !is_outlived, SeqCst);
+    BOARD.0[index].is_waiting.store(must_wait, SeqCst);
+    IS_OUTLIVED[index].fetch_and(must_wait, SeqCst);
     // Another thread may have taken the last step meanwhile.
     release_if_ready(index);
     must_wait
@@ -105,7 +105,7 @@ fn release_if_ready(index: usize) {
 fn release(index: usize) {
     let word = WAITING[index].swap(NOBODY, SeqCst);
     if word != NOBODY {
-        BOARD.0[index].is_owed.store(false, SeqCst);
+        BOARD.0[index].is_waiting.store(false, SeqCst);
         // SAFETY: all zeroes is valid information, and `SI_USER`.
         let mut info: siginfo_t = unsafe { std::mem::zeroed() };
         let header = Header::of(&mut info);

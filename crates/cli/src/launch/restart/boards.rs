@@ -34,7 +34,9 @@ impl Watched {
     }
 
     fn changed(&self) -> io::Result<Option<Board>> {
-        let shown = |board: &Board| board.0.each_ref().map(|it| (it.steps(), it.direct(), it.is_ready()));
+        let shown = |board: &Board| {
+            board.0.each_ref().map(|it| (it.steps(), it.direct(), it.is_ready(), it.is_waiting.load(Relaxed)))
+        };
         Ok(Some(Board::read(self.pid, self.address)?).filter(|now| shown(now) != shown(&self.last)))
     }
 }
@@ -77,7 +79,11 @@ impl Boards {
             for ((number, entry), expected) in PASSED.into_iter().zip(&last.0).zip(past.steps) {
                 let is_behind = entry.steps().lack(expected) && since_boot() < past.deadline;
                 let outlived = past.outlived.get(&number).copied();
-                all.insert((worker, number), Stance { is_behind, is_ready: entry.is_ready(), outlived });
+                let is_waiting = entry.is_waiting.load(Relaxed);
+                all.insert(
+                    (worker, number),
+                    Stance { is_behind, is_waiting, is_ready: entry.is_ready(), outlived },
+                );
             }
         }
         all
@@ -87,7 +93,8 @@ impl Boards {
     pub fn settle(&self) {
         for it in self.lock().values_mut().filter(|it| !it.is_settled && since_boot() > it.past.deadline) {
             let Ok(board) = Board::read(it.pid, it.address) else { continue };
-            let mut owed = PASSED.into_iter().zip(&board.0).filter(|(_, entry)| entry.is_owed.load(Relaxed));
+            let mut owed =
+                PASSED.into_iter().zip(&board.0).filter(|(_, entry)| entry.is_waiting.load(Relaxed));
             it.is_settled = owed.all(|(number, _)| {
                 UserSignal::sent_by(number, std::process::id()).try_send(
                     it.pid as i32,
@@ -175,6 +182,8 @@ impl Past {
 pub struct Stance {
     pub is_behind: bool,
     pub is_ready: bool,
+    /// Whether it may have one that the program has yet to get.
+    pub is_waiting: bool,
     /// As in [`Past`].
     pub outlived: Option<bool>,
 }

@@ -19,8 +19,6 @@ use lockclock_sys::signal_board::Steps;
 use lockclock_sys::user_signal::{DELAY, Mark, PAIRING, PASSED, UserSignal};
 use lockclock_sys::warden::since_boot;
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -221,10 +219,7 @@ pub fn check_passed_on(term: &Term) -> Result<(), Failure> {
 
 /// Passes signals on until the incarnation is over.
 pub fn pass_on(term: &Term) -> Result<(), Over> {
-    static HAS_SERVED: AtomicBool = AtomicBool::new(false);
     let begun = since_boot();
-    let is_first =
-        term.incarnation.number == 0 || term.rules().is_resuming && !HAS_SERVED.swap(true, Relaxed);
     forget_saved(term)?;
     loop {
         std::thread::sleep(DELAY);
@@ -234,7 +229,7 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
         let boards = term.wait(|state| Some(state.run.workers.boards.clone()))?;
         boards.settle();
         if forget_saved(term)? > 0 {
-            let stances = boards.stances();
+            let mut stances = boards.stances();
             let recorder = term.with(|state| state.run.workers.recorder.clone())?;
             let recorder = recorder.lock().expect("a panic aborts");
             let mut records = Vec::new();
@@ -244,11 +239,11 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
                     !(state.run.workers.is_pausing || state.has_had_sigterm() && it.signal.asks_for_end())
                 };
                 for it in kept().iter_mut().filter(|it| it.came <= due).filter(may_pass) {
-                    let is_early = is_first && it.came < begun && !it.signal.asks_for_end();
+                    let is_early = it.came < begun && !it.signal.asks_for_end();
                     records.extend(it.deliver(
                         term,
                         &state.run.workers,
-                        &stances,
+                        &mut stances,
                         is_early,
                         recorder.interval,
                     ));
@@ -291,7 +286,7 @@ impl Kept {
         &mut self,
         term: &Term,
         workers: &WorkerState,
-        stances: &Stances,
+        stances: &mut Stances,
         is_early: bool,
         interval: CheckpointId,
     ) -> Vec<Record> {
@@ -306,7 +301,7 @@ impl Kept {
             let (Phase::Running, Some((pid, _)), true) = (&worker.phase, &worker.line, is_due) else {
                 continue;
             };
-            let stance = stances.get(&(id, number)).copied().unwrap_or_default();
+            let stance = stances.entry((id, number)).or_default();
             let outlived = stance.outlived.filter(|_| self.is_replayed);
             // A worker that dies just after it has had a warning directly leaves no record, but most likely had a handler.
             let is_old_warning = self.is_replayed && !self.signal.asks_for_end();
@@ -322,7 +317,11 @@ impl Kept {
             } else if is_ignored && stance.is_behind {
                 // The kernel would discard it, as under `nohup`, before the worker could keep it.
                 self.follows = None;
+            } else if mark == Mark::Harmless && stance.is_waiting {
+                // Those that had come one by one must not become one.
+                self.follows = self.follows.filter(|_| !self.reached.is_empty());
             } else if self.signal.try_send(*pid as i32, mark, self.came) {
+                stance.is_waiting = true;
                 self.reached.insert(id);
                 self.follows = Some(interval);
                 records.extend(
