@@ -966,6 +966,24 @@ fn but_it_is_behind_a_filter_that_had_written_nothing() {
 }
 
 #[test]
+fn or_behind_one_that_keeps_only_the_end() {
+    let filter = "| tail -n 1 > output";
+    let job = stopped_behind(filter);
+    start_behind(&job, "--resume", filter).finish().success();
+    job.shell("tail -n 1 native/output | cmp cluster/output");
+}
+
+#[test]
+fn a_damaged_note_of_the_outputs_length_is_not_taken_for_zero() {
+    let filter = "| tac > output";
+    let job = stopped_behind(filter);
+    job.shell("truncate -cs 0 data/output-length-*");
+    assert!(
+        start_behind(&job, "--resume", filter).finish().failure().contains("output had the job's output")
+    );
+}
+
+#[test]
 fn nor_into_one_that_tee_has_emptied() {
     is_not_resumed_behind("| tee output > ../screen", "| tee -a output > ../screen")
         .shell("diff -r native cluster");

@@ -44,9 +44,14 @@ struct Seen {
 }
 
 impl Seen {
-    fn last_length(&self) -> u64 {
-        let noted = self.note.as_ref().and_then(|it| fs::read_to_string(it).ok()?.parse().ok());
-        self.length.max(noted.unwrap_or(0))
+    /// A note that cannot be read may have said any. It is in this command's `--data`, which may have been moved.
+    fn last_length(&self, setting: &Setting) -> u64 {
+        let name = self.note.as_ref().and_then(|it| Path::new(it).file_name());
+        let Some((name, data)) = name.zip(setting.data.as_ref()) else { return self.length };
+        match fs::read_to_string(data.path.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.length,
+            text => self.length.max(text.ok().and_then(|it| it.parse().ok()).unwrap_or(u64::MAX)),
+        }
     }
 }
 
@@ -67,7 +72,8 @@ fn note_path(setting: &Setting) -> Option<PathBuf> {
 pub fn note_last_length(setting: &Setting) -> io::Result<()> {
     let Some((file, path)) = setting.ends.piped_file.as_ref().zip(note_path(setting)) else { return Ok(()) };
     let length = file.last_length()?;
-    File::create_new(path)?.write_all(length.to_string().as_bytes())
+    let mut note = File::create_new(path)?;
+    note.write_all(length.to_string().as_bytes()).and_then(|()| note.sync_all())
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,7 +99,7 @@ impl Keepers {
         // A file that is appended to may lack its last bytes after a power cut, since no filter syncs it.
         let is_emptied = |then: &&Seen| {
             own.is_some_and(|(name, length, appends)| {
-                *name == then.name && length < then.last_length() && (length == 0 || !appends)
+                *name == then.name && length < then.last_length(setting) && (length == 0 || !appends)
             })
         };
         let emptied = self.seen.as_ref().filter(is_emptied);
