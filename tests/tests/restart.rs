@@ -123,6 +123,23 @@ fn a_nestable_lock_that_was_held_at_the_checkpoint_still_keeps_ranks_out() {
 }
 
 #[test]
+fn checkpoints_go_on_after_a_rank_has_exited_at_the_barrier() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/early_exit.c");
+    let name = sandbox.job_name();
+    let job = sandbox
+        .start(&format!("run --nodes 4 --ranks 4 --name {name} {RESTART} {CHECKPOINTS} -- ./early_exit"));
+    job.eventually("the exits", || job.stderr().contains("gone").then_some(()));
+    let taken = await_status(&sandbox, "a status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {
+        it["checkpoints"].as_u64() >= Some(taken + 2)
+    }));
+    await_status(&sandbox, "a restart", |it| it["restarts"].as_u64() >= Some(1));
+    fs::write(sandbox.path("finish"), "").unwrap();
+    assert_eq!(job.finish().success(), "1 2 3 4\n");
+}
+
+#[test]
 fn signals_cost_threads_no_byte_of_mains_streams() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/threads/signalled_streams.c", &[]);
@@ -255,6 +272,24 @@ fn output_to_a_terminal_does_not_wait_for_a_checkpoint() {
         job.await_output("awaiting");
         fs::write(sandbox.path("go"), "").unwrap();
         assert!(job.finish().success().ends_with("begun\r\ndone\r\n"));
+    }
+}
+
+#[test]
+fn an_inherited_terminal_or_here_string_puts_no_checkpoint_off() {
+    for given in ["exec 3<> /dev/ptmx 4>&3", "seq 9 > text; exec 3< text 4<&3; rm text"] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/harness/count_until_told.c", &[]);
+        let run = format!("./lockclock run --nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+        let job = sandbox.shell(&format!("{given}; exec {run} -- ./count_until_told"));
+        kill_mains_machine(&await_status(&sandbox, "a checkpoint", |it| {
+            it["checkpoints"].as_u64() >= Some(1)
+        }));
+        let before =
+            await_status(&sandbox, "a restart", |it| it["restarts"] == 1)["restart"]["checkpoints"].as_u64();
+        await_status(&sandbox, "another checkpoint", |it| it["checkpoints"].as_u64() > before);
+        fs::write(sandbox.path("finish"), "").unwrap();
+        assert_eq!(job.finish().success(), "sum is right\n");
     }
 }
 

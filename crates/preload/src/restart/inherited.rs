@@ -9,11 +9,12 @@ use rustix::fs::{FileType, Stat, fstat};
 use rustix::io::{FdFlags, fcntl_getfd, ioctl_fionread, retry_on_intr};
 use rustix::process::{Pid, getpid};
 use std::collections::BTreeMap;
+use std::io::IsTerminal;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The job's three streams, and any pipes and sockets of its launcher's, as the process had them from the start. A copy has its own in their place.
+/// The job's three streams, and any pipes, sockets and terminals of its launcher's, as the process had them from the start. A copy has its own in their place.
 static STREAMS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
 /// The files, pipes and sockets besides the three streams that the job's command was given, and whether there are any.
 static EXTRAS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
@@ -61,9 +62,12 @@ pub fn compare(own: RawFd, process: Pid, its: RawFd) -> Option<bool> {
 pub fn note() {
     let is_stream =
         |status: &Stat| matches!(FileType::from_raw_mode(status.st_mode), FileType::Fifo | FileType::Socket);
-    let files = open_files()
-        .into_iter()
-        .filter(|(number, status)| *number <= libc::STDERR_FILENO || is_stream(status));
+    let is_terminal = |number, status: &Stat| {
+        FileType::from_raw_mode(status.st_mode).is_char_device() && borrow(number).is_terminal()
+    };
+    let files = open_files().into_iter().filter(|(number, status)| {
+        *number <= libc::STDERR_FILENO || is_stream(status) || is_terminal(*number, status)
+    });
     *STREAMS.lock().expect("never poisoned") =
         files.map(|(number, status)| (number, identity(&status))).collect();
     INPUT_PIPE.store(pipe_inode(libc::STDIN_FILENO).unwrap_or(0), Relaxed);

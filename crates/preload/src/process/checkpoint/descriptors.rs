@@ -52,6 +52,8 @@ enum Source {
         twin: Option<RawFd>,
     },
     Removed(Removed),
+    /// A file without a name that the job has inherited and never used, such as a here-string. A copy keeps what it has inherited itself.
+    Scripts,
     Epoll(Interests),
     /// A socket whose other end is this process's too.
     Pair(End),
@@ -67,6 +69,13 @@ fn given_as(number: RawFd, status: &Stat) -> Option<RawFd> {
     same_file
         .map(|it| it.0)
         .find(|&its| getppid().and_then(|node| compare(number, node, its)).unwrap_or(its == number))
+}
+
+/// Whether it is as the job's command was given it, and no rank can have read it.
+fn is_scripts(number: RawFd, status: &Stat) -> bool {
+    untouched::has(number)
+        && given_as(number, status).is_some()
+        && (!has_other_ranks() || tell(borrow(number)) == Ok(0))
 }
 
 /// Whether moving one descriptor's offset moves the other's.
@@ -117,7 +126,11 @@ impl Descriptors {
             let twin = any_twin.filter(|_| !is_mappings(number));
             let source = match (kind, inherited.iter().find(|it| it.1 == identity(&status))) {
                 _ if name.starts_with(NODES_FILES) || name == "anon_inode:[userfaultfd]" => continue,
-                (_, Some(&(original, _))) if original == number && number > libc::STDERR_FILENO => continue,
+                (_, Some(&(original, _)))
+                    if original > libc::STDERR_FILENO && inherited.contains(&(number, identity(&status))) =>
+                {
+                    continue;
+                }
                 (FileType::RegularFile, Some((0, _))) if number == 0 => {
                     Source::Input(tell(borrow(number)).unwrap_or(0))
                 }
@@ -131,6 +144,9 @@ impl Descriptors {
                 },
                 (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
                     Source::Inherited(original, fcntl_getfl(borrow(number)).unwrap_or(OFlags::empty()))
+                }
+                (FileType::RegularFile, _) if status.st_nlink == 0 && is_scripts(number, &status) => {
+                    Source::Scripts
                 }
                 _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
                     let is_alone = || files[..index].iter().all(|it| identity(&it.1) != identity(&status));
@@ -247,6 +263,13 @@ impl Descriptors {
                     spooled.restore(streams[1].as_fd())?;
                     aside(streams[1].as_fd())?
                 }
+                Source::Scripts if inherited::extras().iter().any(|it| it.0 == *number) => {
+                    aside(borrow(*number))?
+                }
+                // Any use of this fails.
+                Source::Scripts => {
+                    aside(rustix::fs::open(c"/dev/null", OFlags::PATH, Mode::empty())?.as_fd())?
+                }
                 Source::SameAs(other) => aside(borrow(*other))?,
                 Source::Path { path, flags, offset, proof, numbers, given, is_untouched, twin } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
@@ -292,7 +315,7 @@ impl Descriptors {
             let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };
             // SAFETY: the number is the program's, and it is not closed here.
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
-            if let Source::Path { is_untouched: true, .. } = source {
+            if let Source::Path { is_untouched: true, .. } | Source::Scripts = source {
                 untouched::note(*number);
             }
         }

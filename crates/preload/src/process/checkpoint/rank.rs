@@ -48,7 +48,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     signals::start();
     first_id::start();
     output::real_file::start();
-    runtime::at_exit(end, end_pauses);
+    runtime::at_exit(end, end_pauses, super::leave);
     runtime::on_own_crash(output::flush_own);
     IS_RANK.store(true, SeqCst);
     if let Err(error) = dispatch::start() {
