@@ -381,4 +381,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [1961. The checkpoint from before a signal is kept](1961-the-checkpoint-from-before-a-signal.md)
 - [The rest of a cut section](2020-the-rest-of-a-cut-section.md)
 - [What the fixes up to `ee162e17` cost](2060-what-these-fixes-cost.md)
+- [2120. What the earlier checkpoint undoes is kept](2120-what-the-earlier-checkpoint-undoes.md)
 - [Settling the documents](2200-settling-the-documents.md)

@@ -111,6 +111,8 @@ pub enum FromWorker {
     Flush,
     /// The program has asked for its process id, and must keep this. Answered by [`ToWorker::Go`].
     KnowsId(i32),
+    /// It has asked for variables with these [marks](marks_of_variable). Answered by [`ToWorker::Go`].
+    Variables(Vec<u16>),
     /// It is `main`, has been brought back, and has this process id. Answered by [`ToWorker::Go`].
     OffersId(i32),
     /// Answered by [`ToWorker::Id`].
@@ -512,4 +514,12 @@ pub fn receive<M: DeserializeOwned>(socket: impl AsFd) -> io::Result<M> {
     let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
     fill(&mut bytes)?;
     postcard::from_bytes(&bytes).map_err(io::Error::other)
+}
+
+/// Two hashes of a variable's name. They are parts of its FNV-1a, whose low bits are folded with the high.
+pub fn marks_of_variable(name: &[u8]) -> [u16; 2] {
+    let hash = name
+        .iter()
+        .fold(0xcbf2_9ce4_8422_2325, |it: u64, &byte| (it ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+    [0, 16].map(|shift| ((hash ^ hash >> 32) >> shift) as u16)
 }

@@ -14,9 +14,13 @@ fn with_tidier() -> Sandbox {
 }
 
 fn start<'a>(sandbox: &'a Sandbox, options: &str) -> Job<'a> {
+    start_program(sandbox, options, "tidier")
+}
+
+fn start_program<'a>(sandbox: &'a Sandbox, options: &str, program: &str) -> Job<'a> {
     let usual =
         format!("--name {} --on-failure restart --data saved --checkpoint-every 100ms", sandbox.job_name());
-    Job(sandbox, [sandbox.shell(&format!("exec ./lockclock run {usual} {options} -- ./tidier"))])
+    Job(sandbox, [sandbox.shell(&format!("exec ./lockclock run {usual} {options} -- ./{program}"))])
 }
 
 fn resume(sandbox: &Sandbox) -> Job<'_> {
@@ -144,4 +148,75 @@ fn sigterm_ends_such_a_job_while_it_waits_out_an_outage() {
     job.send("TERM");
     job.ends_with(143);
     is_resumed_from_before_the_signal(&sandbox);
+}
+
+/// A job of `reporter` that has been saved at its first gate, and then at its second. A `signal` takes the place of the first.
+fn reporter_at_two<'a>(sandbox: &'a Sandbox, program: &str, signal: Option<&str>) -> Job<'a> {
+    sandbox.compile("tests/programs/reporter.c", &[]);
+    let job = start_program(sandbox, "--failure-timeout 60s", program);
+    job.saves_after("at one\n");
+    signal.map_or_else(|| touch(sandbox, "one"), |name| job.send(name));
+    job.saves_after("at two\n");
+    job
+}
+
+fn resume_reporter<'a>(sandbox: &'a Sandbox, program: &str) -> Job<'a> {
+    ["one", "two", "three"].into_iter().for_each(|name| touch(sandbox, name));
+    start_program(sandbox, "--failure-timeout 60s --resume", program)
+}
+
+#[test]
+fn going_back_to_before_a_signal_is_announced_and_keeps_what_it_undoes() {
+    let sandbox = with_tidier();
+    let job = signalled(&sandbox, "INT", "marked y\n");
+    touch(&sandbox, "tidy");
+    job.ends_with(130);
+    touch(&sandbox, "stop");
+    let said = resume(&sandbox).ends_with(0);
+    assert!(said.contains("in answer to SIGINT") && said.contains("kept in "), "{said}");
+    let kept = sandbox.shell("cd saved/undone-*/\"$(pwd -P)\"; ls; cat log; head -c 1 table").finish();
+    assert_eq!(kept.success(), "log\ntable\ny\nz\nayzz");
+}
+
+#[test]
+fn the_earlier_checkpoint_outlasts_a_restart_that_has_made_a_file_anew() {
+    let sandbox = Sandbox::new();
+    let job = reporter_at_two(&sandbox, "reporter", Some("INT"));
+    touch(&sandbox, "two");
+    for turn in 1..=2 {
+        await_lines(&job.1, "at three\n", turn);
+        signal(node_pid(&await_workers(&sandbox, 1), 1), Signal::KILL);
+    }
+    await_lines(&job.1, "at three\n", 3);
+    touch(&sandbox, "three");
+    job.ends_with(85);
+    resume_reporter(&sandbox, "reporter").ends_with(0);
+    assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"begun\ngoing on\nending\n");
+}
+
+#[test]
+fn a_log_that_was_rotated_after_the_signal_is_not_cut() {
+    for rotation in ["mv log old", "cp log old; : > log"] {
+        let sandbox = Sandbox::new();
+        let job = reporter_at_two(&sandbox, "reporter", Some("INT"));
+        sandbox.shell(rotation).finish().success();
+        job.saves_after("at two\n");
+        ["two", "three"].into_iter().for_each(|name| touch(&sandbox, name));
+        job.ends_with(85);
+        assert!(resume_reporter(&sandbox, "reporter").ends_with(70).contains("has cut or replaced"));
+        assert_eq!(sandbox.shell("cat old log").finish().success(), "begun\ngoing on\nending\n");
+    }
+}
+
+#[test]
+fn a_job_is_resumed_that_has_written_a_file_under_two_names() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("touch log; ln log twin").finish().success();
+    let job = reporter_at_two(&sandbox, "reporter twin", None);
+    touch(&sandbox, "two");
+    await_lines(&job.1, "at three\n", 1);
+    job.send("HUP");
+    job.finish();
+    resume_reporter(&sandbox, "reporter twin").ends_with(0);
+    assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"a text that is longer than the log\n");
 }

@@ -240,3 +240,24 @@ fn a_job_that_was_killed_is_resumed_from_a_backup_by_tar() {
         assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
     }
 }
+
+#[test]
+fn a_variable_counts_though_its_name_is_computed() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/computed_variable.c", &[]);
+    let start = |variables: &str, options: &str| {
+        sandbox.shell(&format!(
+            "exec env {variables} ./lockclock run --on-failure restart --failure-timeout 30s --data data \
+             {NO_CHECKPOINTS} {options} -- ./computed_variable"
+        ))
+    };
+    for (options, sign) in [("", "resting"), ("--resume", "going back")] {
+        let job = start("SHOT_7=40", options);
+        job.eventually("the program", || job.stderr().contains(sign).then_some(()));
+        signal(job.pid(), Signal::TERM);
+        assert_eq!(job.finish().status.code(), Some(143));
+    }
+    sandbox.shell("touch go").finish().success();
+    assert!(start("SHOT_7=50", "--resume").finish().failure().contains("the variable SHOT_7 is not"));
+    assert_eq!(start("SHOT_7=40 SHOT_8=1 SHOT_NUM_THREADS=2", "--resume").finish().success(), "40\n");
+}

@@ -3,6 +3,7 @@
 
 pub mod actions;
 pub mod arenas;
+pub mod asked_variables;
 pub mod clock;
 pub mod commons;
 pub mod complaints;

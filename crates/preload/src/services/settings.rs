@@ -15,7 +15,7 @@ use crate::base::signal_set::SIGNALS;
 use crate::base::stores::settle;
 use crate::base::stream_fields::{_IO_2_1_stdout_, ARE_REDIRECTED, buffering, stderr, stdin, stdout};
 use crate::base::system_call::SystemCall;
-use crate::base::{registrations, stop};
+use crate::base::{asked_variables, registrations, stop};
 use libc::{FILE, c_char, c_int, c_long, c_uint};
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
@@ -306,8 +306,11 @@ pub fn place() -> (Option<CString>, libc::mode_t) {
 }
 
 interposers! {
-    fn [getenv](name: *const c_char) -> *const c_char as real where MAY_BE_BEHIND.get() => {
-        follow_after_interrupt();
+    fn [getenv](name: *const c_char) -> *const c_char as real => {
+        name.as_ref().inspect(|&it| asked_variables::note(CStr::from_ptr(it).to_bytes()));
+        if MAY_BE_BEHIND.get() {
+            follow_after_interrupt();
+        }
         real(name)
     };
     fn [tzset]() as real where IS_PROGRAMS.get() => {

@@ -7,10 +7,10 @@
 //! A warden offers it only if it has its shares, and the later one is chosen if any warden offers that. Neither is removed until
 //! the job's files have been verified against the other.
 
-use super::{CheckpointId, Heritage, Manifest, Record, ShareId, UndoLog};
+use super::{CheckpointId, Copies, Heritage, Manifest, Record, ShareId, UndoLog};
 use crate::job::Ending;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 const SIGINT: i32 = 2;
@@ -59,17 +59,33 @@ impl Earlier {
     }
 
     /// The same for what stands of the changes since the `last` checkpoint, up to the `next`.
-    fn continued(self, last: &Heritage, next: Option<CheckpointId>) -> Option<Self> {
+    fn continued(mut self, last: &Heritage, next: Option<CheckpointId>) -> Option<Self> {
         let is_within =
             |it: &&(CheckpointId, Record)| it.0 >= last.manifest.id && next.is_none_or(|next| it.0 < next);
-        // Going back has left those otherwise than this log knows them.
-        let is_remade = last
-            .undo
-            .0
-            .iter()
-            .filter(is_within)
-            .any(|it| matches!(it.1, Record::Copied(..) | Record::Spared(_)));
-        self.extended(last.undo.outstanding_entries().iter().filter(is_within)).filter(|_| !is_remade)
+        for (_, record) in last.undo.0.iter().filter(is_within) {
+            if let Record::Renumbered(copies) = record {
+                self.renumber(copies);
+            }
+        }
+        // Whether a directory is to be spared is decided anew, since it may have been there at this checkpoint.
+        let part = last.undo.outstanding_entries().iter().filter(|it| !matches!(it.1, Record::Spared(_)));
+        let undone = &last.undo.0[..last.undo.0.len() - last.undo.outstanding_entries().len()];
+        let copied = undone.iter().filter(|it| matches!(it.1, Record::Copied(..)));
+        self.extended(copied.chain(part).filter(is_within))
+    }
+
+    /// Has its log know the files that going back has made anew by their new inodes. The numbers are exchanged, as are those that the
+    /// program is shown, since a new one may have been another file's.
+    fn renumber(&mut self, copies: &Copies) {
+        let (mut present, mut former) = (BTreeMap::new(), BTreeMap::new());
+        for &(_, [old, new]) in copies {
+            let (freed, other) = (*present.get(&old).unwrap_or(&old), *former.get(&new).unwrap_or(&new));
+            present.extend([(other, freed), (old, new)]);
+            former.extend([(freed, other), (new, old)]);
+        }
+        for inode in self.undo.0.iter_mut().filter_map(|it| it.1.inode_mut()) {
+            *inode = *present.get(inode).unwrap_or(inode);
+        }
     }
 }
 
@@ -164,12 +180,14 @@ impl Heritage {
                     && held.all(|id| shares.contains(&(it.manifest.id, id.1)))
         };
         let earlier = last.earlier().filter(|_| prefers_earlier).filter(has_shares);
-        let Some(Earlier { manifest, undo, .. }) = earlier.and_then(|it| it.clone().continued(&last, None))
+        let Some(Earlier { manifest, undo, signal, .. }) =
+            earlier.and_then(|it| it.clone().continued(&last, None))
         else {
             return (last, false);
         };
         last.undo.0.retain(|it| it.1.lasts() && !matches!(it.1, Record::Earlier(_)));
         last.undo.0.extend(undo.0);
+        last.undo.0.push((manifest.id, Record::Forgetting(signal)));
         let Manifest { output, output_offset, unfinished, rewrites, filtered_at, output_file, .. } =
             last.manifest;
         let manifest =

@@ -5,7 +5,7 @@
 
 use super::{Place, Version};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 
 /// Those of one checkpoint, or one member's part of them.
@@ -17,6 +17,8 @@ pub struct Premises {
     pub targets: BTreeMap<OsString, OsString>,
     /// A hash of the value of each variable that its first machine's command had.
     pub variables: BTreeMap<OsString, [u8; 32]>,
+    /// Hashes of the names for which it has asked `getenv`.
+    pub asked: BTreeSet<u16>,
 }
 
 impl Premises {
@@ -25,6 +27,7 @@ impl Premises {
         other.sources.into_iter().for_each(|(place, version)| self.add_source(place, version));
         self.targets.extend(other.targets);
         self.variables.extend(other.variables);
+        self.asked.extend(other.asked);
     }
 
     /// Likewise.

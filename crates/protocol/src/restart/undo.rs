@@ -376,6 +376,10 @@ pub enum Record {
     EarlierRefused,
     /// This rank, or `main`, has had this signal and has not died of it. It says whether that was ignored.
     Outlived(WorkerId, i32, bool),
+    /// This is the log of an [earlier](Self::Earlier) checkpoint, from before this signal.
+    Forgetting(i32),
+    /// With `--data`: these are to be among the next checkpoint's [marks](super::Premises::asked).
+    Asked(Vec<u16>),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -417,6 +421,7 @@ impl Record {
             | Self::Remade(..)
             | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
+            Self::Forgetting(_) | Self::Asked(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
@@ -437,6 +442,23 @@ impl Record {
                 | Self::Began(..)
                 | Self::Parted(..)
         )
+    }
+
+    /// The inode of the file whose change it tells of.
+    pub(super) fn inode_mut(&mut self) -> Option<&mut u64> {
+        Some(match self {
+            Self::Name(_, Was::File(_, Traits { inode, .. })) | Self::Bytes(.., inode) => inode,
+            Self::Moved(_, birth, _)
+            | Self::Linked(_, birth)
+            | Self::Uncopied(_, birth, _)
+            | Self::Vacated { birth, .. }
+            | Self::Taking { birth, .. }
+            | Self::Found(_, Stamp { birth, .. }) => &mut birth.inode,
+            Self::Writing(burst) => &mut burst.found.birth.inode,
+            Self::Wrote(end) => &mut end.left.birth.inode,
+            Self::Tentative(_, record) => record.inode_mut()?,
+            _ => return None,
+        })
     }
 
     pub(super) fn unwrapped(&self) -> &Self {
@@ -599,6 +621,12 @@ impl UndoLog {
     pub(super) fn outstanding_entries(&self) -> &[(CheckpointId, Record)] {
         let mark = self.0.iter().rposition(|(_, record)| matches!(record, Record::PutBack));
         &self.0[mark.map_or(0, |it| it + 1)..]
+    }
+
+    /// The signal that going back is to [forget](Record::Forgetting), unless that has begun.
+    pub fn signal_to_forget(&self) -> Option<i32> {
+        let mut unbegun = self.outstanding().rev().take_while(|it| !matches!(it, Record::Undoing));
+        unbegun.find_map(|it| if let Record::Forgetting(signal) = it { Some(*signal) } else { None })
     }
 
     /// What the program has done that cannot be undone.

@@ -307,6 +307,32 @@ impl Machine {
         )
     }
 
+    /// If the job is about to go back to before a signal, says so, and [keeps](files::undone) what that undoes.
+    fn announce_earlier(&self, duty: &Duty, heritage: &Heritage, is_trusted: bool) -> Result<(), String> {
+        let term = &self.term;
+        let Some((signal, data)) = heritage.undo.signal_to_forget().zip(term.warden.setting.data.as_ref())
+        else {
+            return Ok(());
+        };
+        let folder =
+            data.path.join(format!("undone-{:x}-{}", term.incarnation.founder.boot, term.me().machine));
+        let has_kept = !is_trusted && files::undone::keep(duty, &folder)?;
+        let signal = signal_hook::low_level::signal_name(signal).unwrap_or("a signal");
+        if term.place() == 0 {
+            say(format_args!(
+                "the program may have failed in answer to {signal}, so it goes on from before that, and is not given it again"
+            ));
+        }
+        if has_kept {
+            say(format_args!(
+                "the files that it has written since {signal} are kept in {} on {}; remove that if they are of no use",
+                folder.display(),
+                term.host(term.me())
+            ));
+        }
+        Ok(())
+    }
+
     /// If it is the checkpoint from before a signal that cannot be resumed, the next try is left to the last one.
     fn refuse(&self, heritage: &Heritage, what: String) -> Failure {
         let is_earlier =
@@ -420,7 +446,8 @@ impl Host for Machine {
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
             self.check_others(&duty, heritage)?;
-            files::check_code(&heritage.undo, self.term.me(), &incarnation.members).map(|()| duty)
+            files::check_code(&heritage.undo, self.term.me(), &incarnation.members)?;
+            self.announce_earlier(&duty, heritage, is_trusted).map(|()| duty)
         };
         self.duty = verify().map_err(|what| self.refuse(heritage, what))?;
         Ok(())

@@ -311,6 +311,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::KnowsId(id) => {
                 record_id(term, Record::KnowsId(id), |known| known != id).and_then(|()| go())?
             }
+            FromWorker::Variables(marks) => {
+                if term.warden.folder.is_some() {
+                    record(term, |_| vec![Record::Asked(marks)])?;
+                }
+                go()?
+            }
             FromWorker::OffersId(id) => {
                 record_id(term, Record::NewId(id), |known| known == id).and_then(|()| go())?
             }

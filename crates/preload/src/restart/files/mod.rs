@@ -95,6 +95,10 @@ pub fn before_call(call: SystemCall) {
 pub fn before_checkpoint() {
     looks::before_checkpoint();
     stakes::before_checkpoint();
+    let marks = crate::base::asked_variables::take();
+    if !marks.is_empty() {
+        line::query(&FromWorker::Variables(marks));
+    }
 }
 
 fn is_walk(call: SystemCall) -> bool {

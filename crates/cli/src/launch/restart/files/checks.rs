@@ -51,6 +51,7 @@ pub fn verify(duty: &Duty) -> Result<(), String> {
     check_nothing_has_moved(duty)?;
     check_no_name_is_a_strangers(duty)?;
     check_nothing_lacks(duty)?;
+    check_nothing_was_cut(duty)?;
     check_nothing_is_delivered(duty)?;
     check_nothing_is_added(duty)?;
     if duty.is_begun { Ok(()) } else { room::check(duty) }
@@ -151,6 +152,50 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
         };
         if reach(now.unwrap_or(0), pieces.remove(path).unwrap_or_default()) < then {
             return Err(describe_lack(path, now, then));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the job has found a file without some old bytes that the log lacks too. A log that has been rotated may since have grown
+/// to its old length, with other bytes.
+fn check_nothing_was_cut(duty: &Duty) -> Result<(), String> {
+    let (mut pieces, mut shortest) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    // A child may have rewritten any that was logged before it ended.
+    let (mut parents, mut childrens) = (BTreeSet::new(), BTreeSet::new());
+    for record in &duty.records {
+        let mut sight = None;
+        match record {
+            Record::Name(place, Was::Nothing) => sight = Some((place, 0)),
+            Record::Name(place, Was::File(length, _)) => sight = Some((place, *length)),
+            Record::Writing(burst) => sight = Some((&burst.place, burst.found.length)),
+            // It may have been cut under another of its names.
+            Record::Bytes(place, offset, bytes, inode) => [Ok(*inode), Err(place.path())]
+                .into_iter()
+                .for_each(|key| pieces.entry(key).or_default().push(*offset..offset + bytes.length())),
+            Record::Spawned(parent, _) => _ = parents.insert(parent),
+            Record::Reaped(parent, _) => _ = parents.remove(parent),
+            _ => {}
+        }
+        if let Some((place, length)) = sight {
+            shortest.entry(place.path()).and_modify(|it: &mut u64| *it = length.min(*it)).or_insert(length);
+        }
+        if !parents.is_empty() {
+            childrens.extend(std::mem::take(&mut shortest).into_keys());
+        }
+    }
+    for (path, was) in duty.earliest() {
+        if let Was::File(then, traits) = was
+            && !(childrens.contains(path) || duty.uncopied.contains_key(path) || shortest[path] >= *then)
+        {
+            let kept =
+                [Ok(traits.inode), Err(path)].map(|key| pieces.get(&key).map_or(&[][..], Vec::as_slice));
+            if reach(shortest[path], kept.concat()) < *then {
+                return Err(format!(
+                    "another program has cut or replaced {} since then, so its old bytes cannot be put back; the files are left as they are",
+                    path.display()
+                ));
+            }
         }
     }
     Ok(())

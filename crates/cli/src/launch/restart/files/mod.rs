@@ -34,6 +34,7 @@ mod traces;
 mod traits;
 mod uncopied;
 mod undoing;
+pub mod undone;
 mod users;
 mod versions;
 mod workplaces;

@@ -1,7 +1,7 @@
 //! Noting a checkpoint's [`Premises`], and refusing to resume it under others.
 //!
-//! Nothing shows which variables a program has used, since an interpreter copies them all. So one counts if the program or
-//! one of its scripts has its name anywhere, unless it describes the session or the machine.
+//! A variable counts if the program has asked `getenv` for it. But an interpreter copies them all, so one also counts if the program or
+//! one of its scripts has its name anywhere. None does that describes the session or the machine.
 //!
 //! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it lies
 //! in the working directory, is older than the job and stays as it is for as long as that runs. And it may grow.
@@ -16,7 +16,7 @@ use crate::launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{Driver, Heritage, Peer, Place, Premises, Reading, Record, Version};
-use lockclock_sys::warden::is_installed;
+use lockclock_sys::warden::{is_installed, marks_of_variable};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -31,6 +31,8 @@ const OF_THE_SESSION: &str = "_ PATH LD_* HOME USER LOGNAME MAIL SHELL SHLVL PWD
 /// But these say which task of an array the job is.
 const OF_THE_TASK: [&str; 5] =
     ["SLURM_ARRAY_TASK_ID", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "LSB_JOBINDEX", "SGE_TASK_ID"];
+/// How the names end by which libraries ask what the machines have, and may use.
+const OF_THE_MACHINE: [&str; 2] = ["_THREADS", "_VISIBLE_DEVICES"];
 /// The most letters of a name that is likely to be part of some word by chance.
 const SHORT_NAME: usize = 3;
 /// One member adds no input that no argument names to so many sources, each of which it looks at in every checkpoint.
@@ -79,6 +81,9 @@ pub fn gather(
             *version = version_of(place.path()).unwrap_or(*version);
         }
     }
+    let asked =
+        undo.outstanding().filter_map(|it| if let Record::Asked(marks) = it { Some(marks) } else { None });
+    premises.asked = asked.flatten().chain(&earlier.asked).copied().collect();
     if term.place() == 0 {
         let own = Own::of(undo);
         let read = BTreeMap::from_iter(readings(undo.outstanding()).map(|it| (it.place.path(), &it.target)));
@@ -229,6 +234,20 @@ fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
     if changed.is_empty() {
         return Ok(());
     }
+    let refusal = |name: &OsString| {
+        Err(format!(
+            "the variable {} is not as it was, and the job would go on with the old value; give it that, or remove \
+                 --data to start anew, or set {TRUST_VARIABLE}=1",
+            name.display()
+        ))
+    };
+    let is_asked_for = |name: &[u8]| {
+        marks_of_variable(name).iter().all(|it| then.asked.contains(it))
+            && !OF_THE_MACHINE.iter().any(|it| name.ends_with(it.as_bytes()))
+    };
+    if let Some(name) = changed.iter().find(|it| is_asked_for(it.as_bytes())) {
+        return refusal(name);
+    }
     let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]);
     let scripts = then.sources.iter().filter(|it| it.1.length <= SMALL_BYTES).map(|it| it.0.path());
     let texts = program.iter().map(PathBuf::as_path).chain(scripts).flat_map(fs::read);
@@ -238,11 +257,7 @@ fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
         let start = if memchr::memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
         let mut candidates = changed.iter().filter(|it| it.as_bytes().starts_with(start.as_bytes()));
         if let Some(name) = candidates.find(|it| names(&text, it.as_bytes())) {
-            return Err(format!(
-                "the variable {} is not as it was, and the job would go on with the old value; give it that, or remove \
-                 --data to start anew, or set {TRUST_VARIABLE}=1",
-                name.display()
-            ));
+            return refusal(name);
         }
     }
     Ok(())

@@ -13,6 +13,7 @@ use super::uncopied::{self, Uncopied};
 use lockclock_protocol::restart::{Burst, Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::SystemTime;
@@ -211,10 +212,19 @@ impl Survey {
                 Owner::Lost | Owner::Other => {}
             }
         }
+        // A file with hard links may be in the log under another name.
+        let linked = |path: &Path| {
+            look(path).ok()?.filter(|it| it.is_file() && it.nlink() > 1).map(|it| (it.dev(), it.ino()))
+        };
+        let logged_files = BTreeSet::from_iter(self.logged.iter().filter_map(|it| linked(it)));
+        let is_logged = |path: &Path| {
+            self.logged.contains(path)
+                || !logged_files.is_empty() && linked(path).is_some_and(|it| logged_files.contains(&it))
+        };
         for (place, &length) in &manifest.files {
             match self.owner(place, &sharers)? {
                 // Another machine may have changed it since, and be about to put it back.
-                Owner::Me if self.logged.contains(place.path()) => {}
+                Owner::Me if is_logged(place.path()) => {}
                 Owner::Me => _ = duty.written.insert(place.clone(), length),
                 Owner::Lost => return Err(lost(place)),
                 Owner::Other => {}
