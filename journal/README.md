@@ -389,4 +389,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Polls for a setting, and for a later task](2181-polls-in-threads-programs.md)
 - [Steering a new thread's loader](2160-steering-a-new-threads-loader.md)
 - [Strangers' stacks](2161-strangers-stacks.md)
+- [2120. What the earlier checkpoint undoes is kept](2120-what-the-earlier-checkpoint-undoes.md)
 - [Settling the documents](2200-settling-the-documents.md)

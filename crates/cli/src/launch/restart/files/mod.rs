@@ -36,6 +36,7 @@ mod traits;
 mod turnstiles;
 mod uncopied;
 mod undoing;
+pub mod undone;
 mod users;
 mod versions;
 pub mod wings;
