@@ -346,6 +346,19 @@ fn fftws_own_threads_run_a_plan_with_two_parallel_levels() {
 }
 
 #[test]
+fn pythons_threads_and_children_call_each_others_callbacks() {
+    let sandbox = Sandbox::new();
+    std::fs::write(sandbox.path("callbacks.py"), include_str!("../programs/libraries/callbacks.py")).unwrap();
+    // A thread of a later version stops the job.
+    let find = "python3 -c 'import sys; print(sys.executable * (sys.version_info < (3, 13)))'";
+    let python = sandbox.shell(find).finish().success();
+    if installed(&[if python == "\n" { "a Python before 3.13" } else { "python3" }]) {
+        let job = sandbox.run(&format!("run -- {} callbacks.py", python.trim()));
+        assert_eq!(job.success(), "100\n200\n200\n300\n");
+    }
+}
+
+#[test]
 fn a_child_that_has_closed_all_descriptors_can_search_the_path() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/closing_children.c", &["-fopenmp"]);

@@ -1,6 +1,6 @@
 //! The code that GCC writes on the stack for a pointer to a nested function, such as a Fortran internal procedure that
 //! is passed as an argument. No stack here can be executed, so a call of one faults, and its work is done for it. So is that of
-//! libffi's, which would otherwise count as generated code.
+//! libffi's, which lie in shared memory, or in a rank would count as generated code.
 
 use super::layout::{self, Arena};
 use arrayvec::ArrayVec;
@@ -13,7 +13,8 @@ const BYTES: usize = 28;
 /// Goes on to the nested function, if the fault at `address` came of calling a trampoline.
 pub fn follow(address: usize, context: &mut ucontext_t) -> bool {
     context.uc_mcontext.gregs[REG_RIP as usize] as usize == address
-        && matches!(layout::arena_use(address), Some(Arena::Stack))
+        && (matches!(layout::arena_use(address), Some(Arena::Stack))
+            || lockclock::runtime::is_shared(address))
         && step_over(context)
 }
 

@@ -14,6 +14,7 @@ mod catalogue;
 mod compilers;
 mod first_values;
 mod fortrans_runtime;
+mod libffi;
 pub mod loader;
 mod openblas;
 pub mod renewal;
@@ -141,6 +142,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
             share_globals(&arrival.object, |_| false, is_first);
             thread_data::set_apart(&arrival.object);
         }
+        libffi::share_closures(&arrival.object);
     }
     arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
     arrivals.iter().for_each(|it| openblas::keep_to_one_thread(&it.object));

@@ -218,8 +218,11 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc
     }
     // SAFETY: the kernel passes an address with every fault.
     let address = unsafe { info.si_addr() }.addr();
+    let is_jump = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize == address;
     if !crate::trust::serve(address, context)
-        && !CHILD.get().is_some_and(|child| child.is_shared(address) && child.fetch(address))
+        && !CHILD.get().filter(|child| child.is_shared(address)).is_some_and(|child| {
+            if is_jump { crate::base::trampolines::step_over(context) } else { child.fetch(address) }
+        })
     {
         change_action(signal, |action| action.handler = libc::SIG_DFL);
     }
