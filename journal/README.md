@@ -372,15 +372,19 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [What a lock guards](1840-what-a-lock-guards.md)
 - [A machine that cannot write its checkpoint](1860-a-machine-that-cannot-write.md)
 - [What the fixes cost, and how they were checked](1870-what-the-fixes-cost.md)
+- [Cuts that end early](1900-cuts-that-end-early.md)
 - [Fencing a late write](1980-fencing-a-late-write.md)
 - [Who has taken a name away?](1981-who-has-taken-a-name.md)
 - [Where a command leads](1982-where-a-command-leads.md)
+- [Giving a name back](2100-giving-a-name-back.md)
 - [Finding the output's file behind other programs](1940-finding-the-outputs-file.md)
 - [What a loop gives its commands](1941-what-a-loop-gives-its-commands.md)
 - [1960. A signal waits until the program is ready for it again](1960-a-signal-waits-until-the-program-is-ready.md)
 - [1961. The checkpoint from before a signal is kept](1961-the-checkpoint-from-before-a-signal.md)
 - [The rest of a cut section](2020-the-rest-of-a-cut-section.md)
 - [What the fixes up to `ee162e17` cost](2060-what-these-fixes-cost.md)
+- [Signs within sections, and stores that leave no trace](2180-signs-in-handlers-and-sections.md)
+- [Polls for a setting, and for a later task](2181-polls-in-threads-programs.md)
 - [Steering a new thread's loader](2160-steering-a-new-threads-loader.md)
 - [Strangers' stacks](2161-strangers-stacks.md)
 ||||||| 604017c8
