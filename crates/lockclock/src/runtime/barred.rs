@@ -2,6 +2,7 @@
 //!
 //! An atomic's change is saved at once. Where the job ends with any of its workers, a post or a barrier saves the open sections so far too. An exit
 //! cannot discard those whole, so it saves the rest, and nobody may be granted their locks: all as on one machine. Such a lock is *barred*.
+//! So is one whose section an earlier job has left in part on the disk.
 //!
 //! Why it is safe. The rank leaves a mark in the lock's first word, and has every node told that there are marks, before it
 //! gives the lock up. Only then does anybody look at that word. Whatever sets the lock up anew overwrites it.
@@ -9,13 +10,18 @@
 use super::fatal::fatal;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{calls, host};
-use lockclock_memory::Address;
+use lockclock_memory::{Address, Page};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::Mode;
+use lockclock_protocol::job::{Ending, Mode, Welcome};
+use std::ops::Range;
+use std::sync::OnceLock;
 
 /// No lock of any kind begins with it otherwise.
 const MARK: u32 = 0xBA77_ED01;
+
+/// The pages of the [ledger](crate::ledger), whose receipts are no writes of the program's.
+pub(crate) static LEDGER: OnceLock<Range<Page>> = OnceLock::new();
 
 /// A reader's seat is named by the address of its read-write lock, with its number in the bits from this one up.
 pub const ADDRESS_BITS: u32 = 47;
@@ -57,16 +63,27 @@ pub unsafe fn lift(lock: LockId, word: u32) -> bool {
 
 /// Ends a rank that would wait for a barred lock for ever.
 pub fn refuse(LockId(Address(address)): LockId) -> ! {
+    if is_kept_on_disk() {
+        fatal(format_args!(
+            "a rank waits for the lock at {address:#x}, but an earlier job ended with only part of its section saved; repair what it \
+             guards, and set the lock up anew"
+        ))
+    }
     fatal(format_args!(
         "a rank waits for the lock at {address:#x}, but another has exited while it held that, and part of its section had been \
          saved; unlock before the exit"
     ))
 }
 
-/// Whether this job's locks can be barred. Regions on disk must serve later jobs, so there the rank's node keeps its locks instead.
+/// Whether this job's locks can be barred.
 pub(super) fn is_possible() -> bool {
-    let welcome = &runtime().welcome;
-    welcome.job.mode != Mode::Threads && !(welcome.job.outlives_workers() && welcome.run != 0)
+    runtime().welcome.job.mode != Mode::Threads
+}
+
+/// Whether the regions must serve later jobs.
+fn is_kept_on_disk() -> bool {
+    let welcome = super::welcome();
+    welcome.job.outlives_workers() && welcome.run != 0
 }
 
 /// Whether an exit would have to bar any now.
@@ -84,12 +101,31 @@ pub(super) fn bar_open_sections() {
     let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");
     // That finds the latest writes.
     call(Call::PublishAroundSections);
+    if is_kept_on_disk() {
+        let is_ledgers = |page| LEDGER.get().is_some_and(|pages| pages.contains(&page));
+        if on_private_stack(|| with_driver(|it| it.worker().unsaved_pages().all(is_ledgers))) {
+            // There is no rest. The node keeps the locks.
+            return;
+        }
+        // To save the rest would bar the lock in every later job, where the part that has been saved can mostly be taken back.
+        let reason = super::privately(|| {
+            let Welcome { job, worker, .. } = &runtime().welcome;
+            format!(
+                "{} exited in a critical section that cannot be discarded: an atomic change or an initialiser within it has been \
+                 saved; unlock before the exit",
+                job.name_of(*worker)
+            )
+        });
+        return call(Call::Ask(Question::End { status: Ending::FAILED, reason: Some(reason) }));
+    }
     let (cut, begun): (Vec<_>, Vec<_>) = on_private_stack(|| {
         with_driver(|it| (it.worker().cut_sections().collect(), it.worker().begun_sections().collect()))
     });
-    // An inner section that is still whole is to be discarded, unless the node would keep its lock too.
+    // An inner section that is still whole is to be discarded, unless the node would keep its lock too, or earlier writes would go with it.
     let is_outlived = runtime().welcome.job.outlives_workers();
-    let saves_rest = is_outlived || begun == cut;
+    let follows_unsaved =
+        |&inner: &LockId| on_private_stack(|| with_driver(|it| it.worker().has_unsaved_outside(inner)));
+    let saves_rest = is_outlived || begun.iter().find(|lock| !cut.contains(lock)).is_none_or(follows_unsaved);
     let locks = if saves_rest { begun } else { cut };
     for &lock in &locks {
         // An inner section saves the mark alone. No object has this address, and no atomic's lock.

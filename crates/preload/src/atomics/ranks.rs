@@ -4,17 +4,18 @@
 //! A rank that polls with plain loads is interrupted once more, after the change.
 
 use super::execute::Registers;
-use super::sites;
 use super::word::Word;
+use super::{sites, unrecorded};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, cuts, layout, signals, stop};
 use crate::synchronisation::insist;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
 use lockclock::{ledger, runtime};
-use lockclock_memory::Address;
+use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
 use std::ops::Range;
@@ -28,6 +29,8 @@ const ALL_WORDS: LockId = LockId(Address(layout::COMMONS.start as u64 + 7));
 
 const TRIES_OF_A_LOAD: u32 = 16;
 
+/// Whether a section has been entered in the ledger since this rank last let its own changes stand.
+static MAY_BE_TAKEN_BACK: Flag = Flag::new();
 static IS_LISTENING: Flag = Flag::new();
 /// libc's handler of the interrupts' signal, by which it cancels threads.
 static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
@@ -158,14 +161,57 @@ pub(super) fn pass_on() {
 /// An atomic load. This rank may act on what it sees, so no job that resumes may take that back.
 pub(super) fn load(word: Word) -> u128 {
     let value = load_whole(word);
-    if runtime::welcome().run != 0
-        && !runtime::is_another_threads_turn()
-        && !runtime::in_handler()
-        && let Some(ledger) = ledger::open().filter(|ledger| ledger.is_in_doubt(&word.range()))
-    {
-        atomically(&[], || ledger.let_stand(&word.range(), u64::MAX));
+    if runtime::welcome().run == 0 {
+    } else if runtime::is_another_threads_turn() || runtime::in_handler() {
+        runtime::holding_handlers(|| runtime::before_calls(before_call));
+        unrecorded::note(word.range());
+    } else {
+        record_load(word.range());
     }
     value
+}
+
+/// To be called before anything is saved that may follow from a load of these bytes.
+pub(super) fn record_load(bytes: Range<usize>) {
+    if let Some(ledger) = ledger::open().filter(|ledger| ledger.is_in_doubt(&bytes)) {
+        atomically(&[], || ledger.let_stand(&bytes, u64::MAX));
+    }
+}
+
+/// What a call saves or hands over may follow from the rank's loads, and from the changes of the sections that it leaves open.
+fn before_call(call: &Call) {
+    let saved = match *call {
+        Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::PublishSection(lock) | Call::Wait { lock, .. } => {
+            Some(lock)
+        }
+        Call::Ask(Question::Barrier(_)) => None,
+        _ => return,
+    };
+    if saved.is_some_and(|lock| lock == ALL_WORDS || ledger::has_lock(lock))
+        || runtime::inside()
+        || runtime::is_another_threads_turn()
+    {
+        return;
+    }
+    unrecorded::take().for_each(record_load);
+    let leaves_cut = move |worker: &Worker| {
+        let cut = worker.cut_sections().next();
+        worker.held().map(Some).take_while(|&lock| lock != saved).any(|lock| lock == cut)
+    };
+    if MAY_BE_TAKEN_BACK.get()
+        && runtime::inspect(leaves_cut)
+        && saved.is_none_or(has_written_under)
+        && let Some(ledger) = ledger::open()
+    {
+        MAY_BE_TAKEN_BACK.set(false);
+        atomically(&[], || ledger.let_own_stand());
+    }
+}
+
+fn has_written_under(lock: LockId) -> bool {
+    // That finds the latest writes.
+    insist(Call::PublishAroundSections);
+    runtime::inspect(move |worker| worker.has_written_under(lock))
 }
 
 /// A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
@@ -194,15 +240,35 @@ pub(super) fn is_in_doubt(word: Word) -> bool {
 
 /// As [`atomically`], where `work` may store to the first operand.
 pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
-    let Some(ledger) = ledger::open() else { return atomically(operands, work) };
+    let Some(ledger) = ledger::open() else {
+        if runtime::welcome().run != 0 && cuts::is_in_section() {
+            stop(format_args!(
+                "used an atomic or an initialiser within a critical section, and --data needs 324 KB to keep track of that; raise --memory"
+            ));
+        }
+        return atomically(operands, work);
+    };
     runtime::holding_handlers(|| {
+        unrecorded::take().for_each(record_load);
         let section = cuts::section_around(None);
+        if section.is_some() {
+            runtime::before_calls(before_call);
+            MAY_BE_TAKEN_BACK.set(true);
+        }
         // SAFETY: the operand is in a region, and this runs under `ALL_WORDS`.
         let (result, write_receipts) =
             atomically(operands, || unsafe { ledger.note(operands[0].clone(), section, work) });
         write_receipts();
         result
     })
+}
+
+/// To be called before the program writes under a lock of the runtime's, whose unlock will cut the caller's section, if it has one.
+/// The receipts that this writes must be left to that section.
+pub fn enter_sections() {
+    if runtime::welcome().run != 0 && cuts::is_in_section() {
+        change(&[Range::default()], || {});
+    }
 }
 
 /// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.
@@ -227,16 +293,23 @@ pub(super) fn atomically<T>(operands: &[Range<usize>], work: impl FnOnce() -> T)
 fn lock_all_words(operands: &[Range<usize>]) {
     runtime::never_wait_under(ALL_WORDS);
     loop {
-        for byte in operands.iter().filter(|it| runtime::is_held_back(it)).cloned().flatten() {
+        for byte in operands.iter().filter(|it| is_held_back(it)).cloned().flatten() {
             // SAFETY: the program was about to use it.
             unsafe { (byte as *const u8).read_volatile() };
         }
         insist(Call::Lock(ALL_WORDS));
-        if !operands.iter().any(runtime::is_held_back) {
+        if !operands.iter().any(is_held_back) {
             return;
         }
         insist(Call::UnlockOwn(ALL_WORDS));
     }
+}
+
+fn is_held_back(bytes: &Range<usize>) -> bool {
+    bytes
+        .clone()
+        .step_by(PAGE_SIZE)
+        .any(|start| runtime::is_held_back(&(start..bytes.end.min(start + PAGE_SIZE))))
 }
 
 /// Makes the atomic instruction that has trapped. False for any other trap.
