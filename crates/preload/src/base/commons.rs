@@ -78,6 +78,7 @@ pub enum Place {
     StandardError,
     AffinityFormat,
     Provisos,
+    Stacks,
 }
 
 impl Place {
