@@ -54,6 +54,7 @@ fn processes() -> Finding {
             blocks_user_signals: false,
             attributes: None,
             id: None,
+            steering: None,
             path: &path,
             arguments: &arguments,
             environment: &[],
@@ -114,7 +115,6 @@ fn libc() -> Finding {
 }
 
 fn address_space() -> Finding {
-    address_space::lift_limits();
     if address_space::has_room_for_thread() {
         Finding::fine("address space", "can be reserved freely")
     } else {

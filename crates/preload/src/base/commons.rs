@@ -64,6 +64,7 @@ pub enum Place {
     ForkHandlers,
     ThreadNames,
     FutexWaiters,
+    UnusedWords,
     RenewableLoads,
     UsersOfThreadData,
     FileOffsets,
@@ -77,6 +78,7 @@ pub enum Place {
     StandardError,
     AffinityFormat,
     Provisos,
+    Stacks,
 }
 
 impl Place {
