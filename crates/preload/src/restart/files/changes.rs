@@ -123,7 +123,12 @@ pub(super) fn takes_nothing(call: SystemCall) -> Option<Errno> {
     let is_unlink =
         call.number == SYS_unlink || call.number == SYS_unlinkat && call.arguments[2] as c_int == 0;
     match statat(directory, &path, AtFlags::SYMLINK_NOFOLLOW) {
-        Ok(it) if is_unlink && FileType::from_raw_mode(it.st_mode).is_dir() => {
+        // With a slash at its end, the name may be a link's.
+        Ok(it)
+            if is_unlink
+                && FileType::from_raw_mode(it.st_mode).is_dir()
+                && !path.as_bytes().ends_with(b"/") =>
+        {
             let above = PathBuf::from(path).join("..");
             accessat(directory, above, Access::WRITE_OK, AtFlags::empty()).ok().map(|()| Errno::ISDIR)
         }
