@@ -72,3 +72,12 @@ fn cutting_an_output_that_is_appended_to_stops_the_job() {
     assert!(finished.status.code() == Some(70) && finished.stderr.contains("appended to"), "{finished:?}");
     assert!("0\n1\n".starts_with(&fs::read_to_string(sandbox.path("out")).unwrap()));
 }
+
+#[test]
+fn so_does_filling_in_two_fields_of_what_the_script_has_printed() {
+    let sandbox = with_program();
+    let run = "./lockclock run --on-failure restart -- ./closed_streams fills_in";
+    let finished = sandbox.shell(&format!("{{ echo '?x?'; {run}; }} < /dev/null > out")).finish();
+    assert!(finished.status.code() == Some(70) && finished.stderr.contains("before the job"), "{finished:?}");
+    assert_eq!(fs::read_to_string(sandbox.path("out")).unwrap(), "?x?\n");
+}

@@ -16,6 +16,8 @@ pub struct Rewrite {
     pub kept: Vec<u64>,
     /// And whether it has sought, so that more of them are kept.
     pub has_sought: bool,
+    /// And how long the file was when the job began.
+    pub first_length: u64,
 }
 
 impl Rewrite {

@@ -51,6 +51,8 @@ struct Mirror {
     /// The workers' descriptor.
     writer: Option<File>,
     is_log: bool,
+    /// What the file had before the job is not known, and zeroes stand for it.
+    first_length: u64,
     /// How far it has been shown.
     shown: u64,
     /// The pieces that are kept, by their offsets, as the output's file is known to get them.
@@ -77,6 +79,7 @@ impl Spool {
             stage: if audience.revives_main() { Stage::Restoring } else { Stage::Open },
             writer: Some(writer.try_clone()?),
             is_log,
+            first_length: length,
             shown: length,
             copies: BTreeMap::new(),
             found: Rewrite::default(),
@@ -116,6 +119,7 @@ impl Spool {
         let mut adopt = || {
             mirror.is_log = rustix::fs::fcntl_getfl(&writer)?.contains(OFlags::APPEND);
             mirror.shown = last.map_or(self.file.metadata()?.len(), |it| it.extent);
+            mirror.first_length = last.map_or(mirror.first_length, |it| it.first_length);
             (mirror.has_sought, mirror.has_reported) = (last.is_some_and(|it| it.has_sought), last.is_some());
             // `main` may have read pieces that were freed before the record was made.
             let kept = last.iter().flat_map(|it| it.kept.iter().copied());
@@ -218,7 +222,13 @@ impl Spool {
             let mut changed = (0..now.len()).filter(|&at| now[at] != copy[at]);
             let first = changed.next().expect("they differ");
             let bytes = now[first..=changed.next_back().unwrap_or(first)].to_vec();
-            mirror.found.patches.push((start + first as u64, bytes.into()));
+            let offset = start + first as u64;
+            if bytes.iter().zip(offset..mirror.first_length).any(|(&byte, _)| byte == 0) {
+                return Err(io::Error::other(format!(
+                    "what its file had before the job has been overwritten from byte {offset} on; open that file by name"
+                )));
+            }
+            mirror.found.patches.push((offset, bytes.into()));
             *copy = now;
         }
         Ok(())
@@ -256,6 +266,7 @@ impl Spool {
             final_length,
             kept: mirror.copies.keys().copied().collect(),
             has_sought: mirror.has_sought,
+            first_length: mirror.first_length,
             ..std::mem::take(&mut mirror.found)
         };
         // The checkpoint that was to have an earlier one may have been abandoned, and the file is longer now.
