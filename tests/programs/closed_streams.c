@@ -17,6 +17,7 @@ int main(int count, char **arguments) {
     if (!strcmp(way, "redirects_output") && !freopen("log", "w", stdout)) return 1;
     if (!strcmp(way, "cuts_output") && ftruncate(1, lseek(1, 0, SEEK_END) - 1)) return 1;
     if (!strcmp(way, "cuts_output") && lseek(1, 0, SEEK_END) > 0) close(1);
+    if (!strcmp(way, "cuts_duplicate") && ftruncate(dup(1), 3)) return 1;
     if (!strcmp(way, "fills_in") && pwrite(1, "7", 1, 0) + pwrite(1, "9", 1, 2) != 2) return 1;
     fputs("ready\n", stderr);
     while (!access("hold", F_OK)) usleep(10000);

@@ -67,10 +67,15 @@ fn or_rewinds_to_what_the_script_has_read_even_in_a_removed_file() {
 #[test]
 fn cutting_an_output_that_is_appended_to_stops_the_job() {
     let sandbox = with_program();
-    let run = "./lockclock run --on-failure restart -- ./closed_streams cuts_output";
-    let finished = sandbox.shell(&format!("echo 0 > out; echo 1 | {run} >> out")).finish();
-    assert!(finished.status.code() == Some(70) && finished.stderr.contains("appended to"), "{finished:?}");
-    assert!("0\n1\n".starts_with(&fs::read_to_string(sandbox.path("out")).unwrap()));
+    for way in ["cuts_output", "cuts_duplicate"] {
+        let run = format!("./lockclock run --on-failure restart -- ./closed_streams {way}");
+        let finished = sandbox.shell(&format!("echo 0 > out; echo 1 | {run} >> out")).finish();
+        assert!(
+            finished.status.code() == Some(70) && finished.stderr.contains("appended to"),
+            "{finished:?}"
+        );
+        assert!("0\n1\n".starts_with(&fs::read_to_string(sandbox.path("out")).unwrap()));
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use super::{inodes, jobs_inodes};
 use crate::base::context::{Flag, MAIN};
 use crate::base::stop;
-use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::remote;
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
@@ -13,6 +13,7 @@ use lockclock_sys::spool::{self, is_spool};
 use rustix::fs::{FlockOperation, OFlags, fcntl_getfl, fcntl_setfl, flock, fstat};
 use rustix::io::Errno;
 use rustix::stdio::stdout;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 /// The most that is copied at once.
@@ -32,8 +33,12 @@ pub fn start() {
     IS_SPOOLED.set(is_spool(stdout()));
 }
 
+fn is_spools(file: BorrowedFd) -> bool {
+    runtime::on_private_stack(move || runtime::privately(|| is_spool(file)))
+}
+
 fn has_spool() -> bool {
-    runtime::on_private_stack(|| runtime::privately(|| is_spool(stdout())))
+    is_spools(stdout())
 }
 
 /// Whether the program's standard output is a spool.
@@ -46,7 +51,9 @@ pub fn is_spooled() -> bool {
 pub fn before(call: SystemCall) {
     use libc::*;
     let [descriptor, offset, from, ..] = call.arguments;
-    if !IS_SPOOLED.get() || descriptor as c_int != STDOUT_FILENO {
+    let cuts_a_duplicate =
+        || call.number == SYS_ftruncate && descriptor as c_int >= 0 && is_spools(borrow(descriptor as c_int));
+    if !IS_SPOOLED.get() || descriptor as c_int != STDOUT_FILENO && !cuts_a_duplicate() {
         return;
     }
     match call.number {
