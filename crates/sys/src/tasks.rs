@@ -11,8 +11,6 @@ const RETRY_GAP: Duration = Duration::from_millis(10);
 /// How long it waits before it says so, and how long after that before it gives up.
 const REMARK: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(60);
-/// How long [`insist`] sleeps at the most.
-pub const LONGEST_WAIT: Duration = REMARK.saturating_add(PATIENCE);
 const WAITING: &str = "lockclock: waiting up to a minute to start a thread or a process; raise `ulimit -u`, or run fewer programs\n";
 
 /// Starts a thread that cannot be done without.

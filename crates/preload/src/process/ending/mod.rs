@@ -186,12 +186,9 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
 
 /// Has a thread carry out an order, and gives how far it came, or what befell it.
 fn see_through(thread: WorkerId, order: Order, halt_patience: Duration) -> Result<Progress, &'static str> {
-    // Its machine may be paused, or it may be waiting to start the thread that answers.
-    let patience =
-        ANSWER_PATIENCE + runtime::welcome().job.failure_timeout.max(lockclock_sys::tasks::LONGEST_WAIT);
     let mut since = Instant::now();
     loop {
-        let deadline = Deadline::after(patience);
+        let deadline = Deadline::after(ANSWER_PATIENCE);
         match remote::ask_until(thread, halt::attend, order, deadline) {
             Some(Progress::Printing) => since = Instant::now(),
             Some(Progress::Running) if since.elapsed() < halt_patience => {}
