@@ -105,6 +105,8 @@ interposers! {
     fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real
         => streams::open_by_descriptors_name(path, mode).unwrap_or_else(|| with_private(path, |path| after_fopen(streams::opening(|| real(path, mode)), path, mode)));
     fn [popen](command: Text, mode: Text) -> Stream as real => {
+        // It may lie on another thread's stack, which is shared only from its first use.
+        std::hint::black_box(command.as_ref().copied());
         unlisted_children::add();
         let stream = with_private(command, |command| streams::opening(|| running_shell(command, || real(command, mode))));
         if stream.is_null() {
