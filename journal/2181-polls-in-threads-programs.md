@@ -21,6 +21,6 @@ It costs a strict job two `mprotect`s for each unknown file, thread and change, 
 | Defer tasks | Lost for now. It changes every program with tasks |
 | Stop when the thread has been in one for long while the others wait | Lost. That is every serial phase |
 | Stop when its registers and stack recur, with no other system call and no look at a clock | Built. It stopped `while (--naps) usleep(…)`, whose count is in no register |
-| The same, but only if it makes marked atomic loads | Chosen |
+| The same, but only if it makes marked atomic loads | Built, and undone. An independent test found that it stopped a task which counted its steps in a global, printed each, and checked a flag by which it could be cancelled |
 
-**Left.** An unmarked poll still hangs. A marked one whose only way out is such a count in memory is stopped after ten seconds.
+**Left.** Such a poll still hangs. The wrong guess was that counting in memory is too rare to matter. A stop needs proof that the thread has stored nothing.

@@ -431,19 +431,3 @@ fn a_task_knows_that_it_is_explicit() {
 fn the_format_that_main_sets_describes_every_thread() {
     Program::new("affinity_format.c").compare("", "").success();
 }
-
-#[test]
-fn a_poll_for_a_later_task_or_single_stops_the_job() {
-    let program = Program::new("stalls.c");
-    program.sandbox.compile_marked("tests/programs/openmp/stalls.c", &["-fopenmp"]);
-    program.is_stopped("", "task spin", "polls in an OpenMP task");
-    program.is_stopped("", "single sleep", "polls in an OpenMP `single`");
-}
-
-#[test]
-fn a_long_wait_there_that_ends_by_itself_does_not() {
-    let program = Program::new("stalls.c");
-    for way in ["clock", "count", "global"] {
-        program.run("", &format!("task {way}")).success();
-    }
-}

@@ -24,7 +24,6 @@ mod scan;
 mod sites;
 mod source;
 pub mod spinning;
-pub mod stalls;
 mod threads;
 mod ticks;
 pub mod unblocking;

@@ -13,7 +13,7 @@
 use super::foresight::Caller;
 use super::source::place_of;
 use super::unblocking::SIGSETXID;
-use super::{code, is_worker, kept, refresh, runs, sites, stalls, ticks};
+use super::{code, is_worker, kept, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, cuts, single_thread, stop};
@@ -153,9 +153,8 @@ pub fn around_called_fence(caller: &Caller, fence: impl FnOnce()) {
 /// To be told of each atomic load of marked code. A thread that polls with those sees each store as it is made.
 #[inline]
 pub fn note_atomic_load() {
-    if !(HAS_LOADED.get() & stalls::HAS_POLLED.get()) {
+    if !HAS_LOADED.get() {
         HAS_LOADED.set(true);
-        stalls::HAS_POLLED.set(true);
     }
 }
 
@@ -171,8 +170,8 @@ pub fn rest() {
     streams::discard_all();
 }
 
-/// libc's `sched_yield` has no frame, so its caller is on top of the stack.
-fn note_yield(context: &ucontext_t) {
+/// To be told of each `sched_yield` before that. libc's function has no frame, so its caller is on top of the stack.
+pub fn note_yield(context: &ucontext_t) {
     let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
     let site = match register(REG_RIP) {
         site if sites::is_programs_code(site) => site,
@@ -225,7 +224,6 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     kept::tick();
-    sight(context);
     cuts::note_delay();
     single_thread::end_if_deaf(|| context.uc_sigmask.into());
     if quiet_ticks >= TICKS_PER_PUBLICATION
@@ -251,23 +249,6 @@ fn tick_in_handler(site: usize) {
         HANDLERS_TICKS.store(0, Relaxed);
         runtime::handlers::catch_up();
     }
-}
-
-/// To be told of each of the program's system calls.
-pub fn note_system_call(number: i64, context: &ucontext_t) {
-    match number {
-        libc::SYS_nanosleep | libc::SYS_clock_nanosleep => sight(context),
-        libc::SYS_sched_yield => {
-            note_yield(context);
-            sight(context);
-        }
-        libc::SYS_rt_sigreturn | libc::SYS_rt_sigprocmask => {}
-        _ => stalls::note_progress(),
-    }
-}
-
-fn sight(context: &ucontext_t) {
-    stalls::sight(context.uc_mcontext.gregs[REG_RSP as usize] as usize, state_of(context));
 }
 
 fn state_of(context: &ucontext_t) -> u64 {

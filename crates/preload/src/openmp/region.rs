@@ -7,7 +7,6 @@ use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Task};
-use crate::atomics::stalls;
 use crate::base::single_thread;
 use crate::services::settings;
 use lockclock::runtime;
@@ -42,11 +41,7 @@ impl Region {
         Task { lineage, team, region, reductions: self.reductions, ..Task::initial(self.settings) }.run(
             || {
                 self.first_loop.inspect(|&plan| loops::begin(plan));
-                if team.is_alone() {
-                    self.body.run()
-                } else {
-                    stalls::in_region(&|| self.body.run())
-                }
+                self.body.run();
                 // The last barrier has no call of its own, and is named as if by one at the body's first byte.
                 set_call_site(region + 1);
                 pass_last_barrier(team, stays);

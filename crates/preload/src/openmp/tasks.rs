@@ -5,10 +5,9 @@ use super::schedule::{Iterations, share};
 use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Function, Task, allocate, free, team, with_task};
-use crate::atomics::stalls::{self, TASKS};
 use crate::base::stop;
 use libc::c_void;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 // The bits of a task's flags.
 const FINAL: u32 = 1 << 1;
@@ -21,9 +20,12 @@ const STRICT: u32 = 1 << 14;
 /// A stack that overflows within so many tasks has probably been filled by those.
 const DEEP: usize = 100;
 
+/// How many tasks this thread is within.
+static DEPTH: AtomicUsize = AtomicUsize::new(0);
+
 /// To be told when the thread's stack has overflowed.
 pub fn explain_overflow() {
-    if let depth @ DEEP.. = TASKS.load(Relaxed) {
+    if let depth @ DEEP.. = DEPTH.load(Relaxed) {
         stop(format_args!(
             "ran out of stack within {depth} OpenMP tasks, since each runs at once in the task that makes it; make them \
              in a loop, or raise `ulimit -s` and OMP_STACKSIZE"
@@ -59,11 +61,10 @@ impl Template {
             bounds.inspect(|&bounds| variables.cast::<[u64; 2]>().write(bounds));
         }
         let parent = with_task(|task| *task);
-        stalls::note_progress();
-        TASKS.fetch_add(1, Relaxed);
+        DEPTH.fetch_add(1, Relaxed);
         Task { is_final: parent.is_final || self.flags & FINAL != 0, is_explicit: true, ..parent }
             .run(|| Body(function, variables).run());
-        TASKS.fetch_sub(1, Relaxed);
+        DEPTH.fetch_sub(1, Relaxed);
         if is_copied {
             free(variables);
         }

@@ -6,7 +6,6 @@
 
 use super::exports::call_site;
 use super::{allocate, decks, free};
-use crate::atomics::stalls;
 use crate::base::context::Solo;
 use crate::locks::new_instance;
 use crate::synchronisation::{insist, locked, signal};
@@ -138,7 +137,7 @@ impl Team {
         self.history(|history| history.barriers += 1);
         runtime::called_from(call_site());
         let barrier = Barrier::At { address: self.address(), count: self.size, instance: self.instance };
-        stalls::at_barrier(|| insist(Call::Ask(Question::Barrier(barrier))));
+        insist(Call::Ask(Question::Barrier(barrier)));
     }
 
     /// Tries `attempt` under the team's lock until it gives something. Between tries it waits to be [woken](Self::wake).

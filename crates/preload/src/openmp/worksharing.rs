@@ -8,9 +8,7 @@ use super::region::Region;
 use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;
 use super::{Body, Function, allocate, free, team, with_task};
-use crate::atomics::stalls;
 use libc::c_void;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// Where a call puts a bound of the next iterations. A loop that the compiler schedules by itself has none.
 type Bound<'a> = Option<&'a mut u64>;
@@ -127,8 +125,6 @@ extern "C" fn start_scope(reductions: Reductions) {
 
 /// The leader runs every `single`, so nobody has to ask, and what it writes there stays on one machine.
 extern "C" fn start_single() -> bool {
-    stalls::SINGLES.fetch_add(1, Relaxed);
-    stalls::note_progress();
     team().is_leader()
 }
 

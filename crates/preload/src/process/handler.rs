@@ -49,8 +49,8 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     files::before_call(call);
     crate::restart::locks::note_call(call);
     effects::note_call(number, registers[libc::REG_RSP as usize] as usize);
-    if !is_watched() && atomics::is_worker() {
-        spinning::note_system_call(number, context);
+    if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
+        spinning::note_yield(context);
     }
     let emulated = clocks::emulate(call, site as usize).or_else(|| match is_watched() {
         _ if is_rank() => masks::keep_open(call, context)

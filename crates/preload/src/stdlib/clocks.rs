@@ -1,7 +1,5 @@
 //! Reading the clocks. libc does that without a system call, in code that the kernel has put in the process.
 
-use crate::atomics::stalls;
-use crate::base::context::in_program;
 use crate::base::interposers::interposers;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{clock, image};
@@ -10,7 +8,6 @@ use lockclock_sys::clock::on_one_machine;
 
 interposers! {
     fn [clock_gettime](clock: clockid_t, time: *mut timespec) -> c_int as real => {
-        note_reading();
         // The kernel is asked for some clocks, and could not reach a shared page.
         let mut reading = timespec { tv_sec: 0, tv_nsec: 0 };
         if clock::counts_from_boot(clock) && clock::is_programs() {
@@ -21,14 +18,8 @@ interposers! {
         time.write(reading);
         0
     };
-    fn [gettimeofday](time: *mut timeval, zone: *mut c_void) -> c_int as real => (note_reading(), on_one_machine(|| real(time, zone))).1;
-    fn [time](result: *mut time_t) -> time_t as real => (note_reading(), on_one_machine(|| real(result))).1;
-}
-
-fn note_reading() {
-    if in_program() {
-        stalls::note_progress();
-    }
+    fn [gettimeofday](time: *mut timeval, zone: *mut c_void) -> c_int as real => on_one_machine(|| real(time, zone));
+    fn [time](result: *mut time_t) -> time_t as real => on_one_machine(|| real(result));
 }
 
 /// Does a `clock_gettime` that the program has made as a system call, at `site`. One from the kernel's own code is on our behalf.
