@@ -16,3 +16,9 @@ fn a_row_within_flockfile_stays_whole_though_its_thread_stores_to_an_atomic() {
         program.compare(options, "").success();
     }
 }
+
+#[test]
+fn the_job_stops_at_once_if_that_thread_needs_the_mutex_of_one_that_waits_to_print() {
+    let program = super::Program::built_by(Sandbox::compile_marked, "locked_cycle.c", &[]);
+    program.is_stopped("", "stdout locked with flockfile, and waits for it");
+}

@@ -141,6 +141,7 @@ pub fn before(call: &Call) {
         // SAFETY: the standard streams last as long as the process.
         streams().files.iter().for_each(|&stream| unsafe { fields(stream).offset = UNKNOWN_OFFSET });
     }
+    reserved::note_call(call);
     let is_cut = |line: &mut Held| line.owed_before(call, true) > 0;
     let is_locked = is_locked();
     if is_locked && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {

@@ -4,11 +4,15 @@
 //! Why it is safe. No text is kept for a thread that goes on, so none is overtaken or lost.
 
 use crate::base::context::{Flag, MAIN, me};
+use crate::base::signals::is_programs_thread;
 use crate::base::{halting, stop};
 use crate::remote;
 use lockclock::runtime::{self, Deadline};
-use lockclock_protocol::WorkerId;
+use lockclock_memory::Address;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::{LockId, WorkerId};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -20,6 +24,13 @@ const LAST_POLLS: u32 = 1_000;
 /// In `main`'s process.
 static HOLDER: Mutex<Option<WorkerId>> = Mutex::new(None);
 static IS_HOLDER: Flag = Flag::new();
+/// The address of the lock that this thread's latest call has asked for, or 0.
+static WANTED: AtomicU64 = AtomicU64::new(0);
+
+/// To be told of each call by which the program synchronises.
+pub(super) fn note_call(call: &Call) {
+    WANTED.store(if let Call::Lock(LockId(Address(lock))) = *call { lock } else { 0 }, Relaxed);
+}
 
 fn with_holder<R>(work: impl FnOnce(&mut Option<WorkerId>) -> R) -> R {
     runtime::pause::forbidden(|| work(&mut HOLDER.lock().expect("never poisoned")))
@@ -54,11 +65,15 @@ pub(super) fn in_turn<R>(attempt: impl Fn(Pass) -> Result<R, WorkerId>) -> R {
         };
         polls += 1;
         let is_ending = halting::IS_WANTED.get() || halting::IS_HALTED.get();
-        if is_ending && polls > LAST_POLLS || remote::try_ask(holder, |()| (), ()).is_none() {
+        let wanted = remote::try_ask(holder, |()| WANTED.load(Relaxed), ());
+        let holds =
+            |lock| is_programs_thread() && runtime::inspect(move |it| it.holds(LockId(Address(lock))));
+        if is_ending && polls > LAST_POLLS || wanted.is_none() {
             pass[1] = holder;
-        } else if polls > MOST_POLLS {
+        } else if polls > MOST_POLLS || !is_ending && wanted.is_some_and(holds) {
             stop(format_args!(
-                "has waited for a minute to print, since {} has stdout locked with flockfile; print under a mutex instead",
+                "cannot print, since {} has stdout locked with flockfile, and waits for it or has taken a minute; \
+                 print under a mutex instead",
                 runtime::welcome().job.name_of(holder)
             ));
         }
