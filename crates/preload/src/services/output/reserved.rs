@@ -71,9 +71,9 @@ pub(super) fn in_turn<R>(attempt: impl Fn(Pass) -> Result<R, WorkerId>) -> R {
         if is_ending && polls > LAST_POLLS || wanted.is_none() {
             pass[1] = holder;
         } else if polls > MOST_POLLS || !is_ending && wanted.is_some_and(holds) {
+            let deed = if polls > MOST_POLLS { "has taken a minute" } else { "waits for its mutex" };
             stop(format_args!(
-                "cannot print, since {} has stdout locked with flockfile, and waits for it or has taken a minute; \
-                 print under a mutex instead",
+                "cannot print, since {} has stdout locked with flockfile, and {deed}; print under a mutex instead",
                 runtime::welcome().job.name_of(holder)
             ));
         }
