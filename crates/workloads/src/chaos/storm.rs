@@ -200,7 +200,9 @@ impl Storm {
     fn clean_run(&self, lockclock: &Path, program: &OsString) -> Command {
         let Some(ranks) = self.ranks else { return Command::new(program) };
         let mut command = Command::new(lockclock);
-        command.args(["run", "--nodes", "1", "--ranks", &ranks.to_string(), "--"]).arg(program);
+        command
+            .args(["run", "--nodes", "1", "--copies", "1", "--ranks", &ranks.to_string(), "--"])
+            .arg(program);
         command
     }
 
