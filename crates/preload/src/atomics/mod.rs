@@ -28,6 +28,7 @@ pub mod stalls;
 mod threads;
 mod ticks;
 pub mod unblocking;
+mod unrecorded;
 mod word;
 
 pub use sites::{Found, is_libatomics};
