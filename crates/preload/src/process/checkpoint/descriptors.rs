@@ -53,8 +53,9 @@ enum Source {
         twin: Option<RawFd>,
     },
     Removed(Removed),
-    /// A file without a name that the job has inherited and never used, such as a here-string. A copy keeps what it has inherited itself.
-    Scripts,
+    /// A file without a name that the job has inherited and never used, such as a here-string. A copy keeps what it has inherited itself,
+    /// and makes the file anew only if its command has none.
+    Scripts(Removed),
     Epoll(Interests),
     /// A socket whose other end is this process's too.
     Pair(End),
@@ -158,8 +159,12 @@ impl Descriptors {
                 (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
                     Source::Inherited(original, fcntl_getfl(borrow(number)).unwrap_or(OFlags::empty()))
                 }
-                (FileType::RegularFile, _) if status.st_nlink == 0 && is_scripts(number, &status) => {
-                    Source::Scripts
+                (FileType::RegularFile, _)
+                    if status.st_nlink == 0
+                        && is_scripts(number, &status)
+                        && let Some(kept) = Removed::capture_inherited(borrow(number), &name) =>
+                {
+                    twin.map_or(Source::Scripts(kept), Source::SameAs)
                 }
                 _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
                     let is_alone = || files[..index].iter().all(|it| identity(&it.1) != identity(&status));
@@ -276,12 +281,14 @@ impl Descriptors {
                     spooled.restore(streams[1].as_fd())?;
                     aside(streams[1].as_fd())?
                 }
-                Source::Scripts if inherited::extras().iter().any(|it| it.0 == *number) => {
+                Source::Scripts(_) if inherited::extras().iter().any(|it| it.0 == *number) => {
                     aside(borrow(*number))?
                 }
-                // Any use of this fails.
-                Source::Scripts => {
-                    aside(rustix::fs::open(c"/dev/null", OFlags::PATH, Mode::empty())?.as_fd())?
+                // They may have had one offset in it.
+                Source::Scripts(_) if has_other_ranks() => {
+                    return Err(complain(format!(
+                        "it had inherited a file as descriptor {number}; give that to every command"
+                    )));
                 }
                 Source::SameAs(other) => aside(borrow(*other))?,
                 Source::Path { path, flags, offset, proof, numbers, given, is_untouched, twin } => {
@@ -320,7 +327,7 @@ impl Descriptors {
                     let socket = other_ends.remove(&end.inode).expect("it has been made");
                     end.shape(socket.as_fd()).map(|()| socket)?
                 }
-                Source::Removed(removed) => {
+                Source::Removed(removed) | Source::Scripts(removed) => {
                     let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
                     aside(removed.restore().map_err(explain)?.as_fd())?
                 }
@@ -328,7 +335,7 @@ impl Descriptors {
             let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };
             // SAFETY: the number is the program's, and it is not closed here.
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
-            if let Source::Path { is_untouched: true, .. } | Source::Scripts = source {
+            if let Source::Path { is_untouched: true, .. } | Source::Scripts(_) = source {
                 untouched::note(*number);
             }
         }

@@ -4,7 +4,7 @@ use crate::restart::ask_control;
 use lockclock_sys::file_locks::is_open_elsewhere;
 use lockclock_sys::warden::{FromWorker, ToWorker};
 use rustix::fs::{
-    MemfdFlags, Mode, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek, tell,
+    MemfdFlags, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek, tell,
 };
 use rustix::io::{pread, pwrite};
 use std::io;
@@ -42,6 +42,17 @@ impl Removed {
         {
             return None;
         }
+        Self::read(file, directory, &status)
+    }
+
+    /// The same for one that the job has inherited.
+    pub fn capture_inherited(file: BorrowedFd, name: &str) -> Option<Self> {
+        let status = fstat(file).ok().filter(|it| it.st_size as usize <= MAX_BYTES)?;
+        Self::read(file, name.rsplit_once('/')?.0, &status)
+    }
+
+    fn read(file: BorrowedFd, directory: &str, status: &Stat) -> Option<Self> {
+        let length = status.st_size as usize;
         let (mut contents, mut filled) = (vec![0; length], 0);
         while filled < length {
             filled += pread(file, &mut contents[filled..], filled as u64).ok().filter(|&count| count > 0)?;
