@@ -7,6 +7,7 @@
 static void *ask(void *stem) {
     char name[32];
     sprintf(name, "%s_NUM_THREADS", (char *)stem), getenv(name);
+    sprintf(name, "%s_TMPDIR", (char *)stem), getenv(name);
     sprintf(name, "%s_%d", (char *)stem, 7);
     return (void *)atol(getenv(name));
 }

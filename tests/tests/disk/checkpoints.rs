@@ -966,14 +966,6 @@ fn but_it_is_behind_a_filter_that_had_written_nothing() {
 }
 
 #[test]
-fn or_behind_one_that_keeps_only_the_end() {
-    let filter = "| tail -n 1 > output";
-    let job = stopped_behind(filter);
-    start_behind(&job, "--resume", filter).finish().success();
-    job.shell("tail -n 1 native/output | cmp cluster/output");
-}
-
-#[test]
 fn a_damaged_note_of_the_outputs_length_is_not_taken_for_zero() {
     let filter = "| tac > output";
     let job = stopped_behind(filter);
@@ -1059,4 +1051,9 @@ fn a_later_count_of_output_is_not_taken_for_that_of_a_backup() {
     job.assert_resumes("");
     job.shell("mv data/machine-0/shown .; rm -r data cluster; cp -a backup/* .; mv shown data/machine-1");
     job.assert_resumes("");
+}
+
+#[test]
+fn what_tail_has_written_at_a_stop_must_be_kept() {
+    is_not_resumed_behind("| tail -n 9999 > output", "| tail -n 9999 >> output");
 }

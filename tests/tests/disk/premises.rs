@@ -259,16 +259,21 @@ fn a_variable_counts_though_its_name_is_computed() {
     }
     sandbox.shell("touch go").finish().success();
     assert!(start("SHOT_7=50", "--resume").finish().failure().contains("the variable SHOT_7 is not"));
-    assert_eq!(start("SHOT_7=40 SHOT_8=1 SHOT_NUM_THREADS=2", "--resume").finish().success(), "40\n");
+    assert_eq!(
+        start("SHOT_7=40 SHOT_8=1 SHOT_NUM_THREADS=2 SHOT_TMPDIR=.", "--resume").finish().success(),
+        "40\n"
+    );
 }
 
 #[test]
-fn a_here_document_is_still_there_under_a_command_that_lacks_it() {
+fn a_here_document_may_be_left_out_but_not_changed() {
     if !installed(&["/usr/bin/python3"]) {
         return;
     }
     let script = format!("{SCRIPT}print(open('/dev/fd/9').read())");
     let given = r#"SHOT=1 sh -c 'exec 9< list; rm list; exec "$@"' sh"#;
     let sandbox = stopped_script(&script, "echo 40 > depth; printf text > list", given);
+    sandbox.shell("printf next > list").finish().success();
+    assert!(start(&sandbox, given, "--resume").finish().failure().contains("descriptor 9 has changed"));
     assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\ntext\n");
 }

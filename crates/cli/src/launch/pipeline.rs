@@ -54,10 +54,7 @@ impl PipedFile {
         };
         await_rest(look);
         let (Pipeline(stages), _) = Pipeline::from(first, shell)?;
-        let file = stages
-            .iter()
-            .take_while(|&&it| !keeps_only_the_end(it))
-            .find_map(|&stage| Self::of(stage, shell))?;
+        let file = stages.iter().find_map(|&stage| Self::of(stage, shell))?;
         Some(Self { stages: stages.into_iter().map(Pid::as_raw_pid).collect(), ..file })
     }
 
@@ -89,13 +86,6 @@ impl PipedFile {
         });
         Ok(fs::metadata(&self.name)?.len())
     }
-}
-
-/// Whether a process is a `tail` that counts from the end. What that writes when a job is stopped, it would not have if the job had gone on.
-fn keeps_only_the_end(stage: Pid) -> bool {
-    let line = fs::read(format!("/proc/{stage}/cmdline")).unwrap_or_default();
-    let name = line.split(|&it| it == 0).next().and_then(|it| it.rsplit(|&it| it == b'/').next());
-    name == Some(b"tail") && !line.contains(&b'+')
 }
 
 /// Waits until two looks find processes asleep, and find the same.

@@ -281,7 +281,13 @@ impl Descriptors {
                     spooled.restore(streams[1].as_fd())?;
                     aside(streams[1].as_fd())?
                 }
-                Source::Scripts(_) if inherited::extras().iter().any(|it| it.0 == *number) => {
+                Source::Scripts(kept) if inherited::extras().iter().any(|it| it.0 == *number) => {
+                    // The program may have read it through `/dev/fd`.
+                    if known.is_resumed && kept.is_input_unlike(borrow(*number)) {
+                        return Err(complain(format!(
+                            "the file that is open as descriptor {number} has changed since the job began"
+                        )));
+                    }
                     aside(borrow(*number))?
                 }
                 // They may have had one offset in it.

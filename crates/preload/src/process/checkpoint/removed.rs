@@ -61,6 +61,13 @@ impl Removed {
         Some(Self { directory: format!("{directory}/"), contents, flags, mode, offset: tell(file).ok()? })
     }
 
+    /// Whether it could only be read, and this file has other bytes.
+    pub fn is_input_unlike(&self, file: BorrowedFd) -> bool {
+        let status = fstat(file).ok().filter(|it| it.st_size as usize == self.contents.len());
+        self.flags & OFlags::RWMODE == OFlags::RDONLY
+            && status.and_then(|it| Self::read(file, "", &it)).is_none_or(|it| it.contents != self.contents)
+    }
+
     pub fn restore(&self) -> io::Result<OwnedFd> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         // Its name must say, at the next checkpoint too, that it is not shared.

@@ -32,7 +32,8 @@ const OF_THE_SESSION: &str = "_ PATH LD_* HOME USER LOGNAME MAIL SHELL SHLVL PWD
 const OF_THE_TASK: [&str; 5] =
     ["SLURM_ARRAY_TASK_ID", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "LSB_JOBINDEX", "SGE_TASK_ID"];
 /// How the names end by which libraries ask what the machines have, and may use.
-const OF_THE_MACHINE: [&str; 2] = ["_THREADS", "_VISIBLE_DEVICES"];
+const OF_THE_MACHINE: [&str; 6] =
+    ["_THREADS", "_VISIBLE_DEVICES", "_TMPDIR", "_TMP", "SCRATCH", "_CACHE_DIR"];
 /// The most letters of a name that is likely to be part of some word by chance.
 const SHORT_NAME: usize = 3;
 /// One member adds no input that no argument names to so many sources, each of which it looks at in every checkpoint.
