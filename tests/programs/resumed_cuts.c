@@ -15,6 +15,7 @@ struct large { long count, rest[3]; };
 struct huge { char bytes[1 << 16]; };
 static struct {
     pthread_mutex_t lock, inner, other;
+    pthread_rwlock_t table;
     pthread_once_t once;
     sem_t posts;
     long earlier, copy;
@@ -52,6 +53,9 @@ static void hold(void) {
     }
     if (is("huge")) __atomic_store(&all->huge, &huge, ORDER);
     if (is("inner") || is("once")) save(1);
+    if (is("tables")) pthread_rwlock_rdlock(&all->table), pthread_rwlock_unlock(&all->table), pthread_rwlock_wrlock(&all->table), pthread_rwlock_unlock(&all->table);
+    if (is("tables") || is("written")) pthread_rwlock_wrlock(&all->table), all->copy = 1;
+    if (is("written")) pthread_rwlock_unlock(&all->table);
     if (is("posted")) sem_post(&all->posts);
     cue("held");
     if (is("awaited")) save(1);

@@ -156,7 +156,7 @@ fn all_of_a_sections_changes_stand_if_another_rank_has_loaded_one() {
 
 #[test]
 fn so_they_do_if_their_own_rank_has_saved_or_handed_over_anything_since() {
-    for story in ["inner", "posted", "barrier", "awaited"] {
+    for story in ["inner", "written", "posted", "barrier", "awaited"] {
         assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
     }
 }
@@ -168,6 +168,11 @@ fn a_change_whose_old_value_is_not_known_bars_the_lock_too() {
     {
         assert_barred(&ended(story)("resumed"), found, story);
     }
+}
+
+#[test]
+fn a_read_write_locks_own_bytes_let_no_change_stand() {
+    assert_eq!(ended("tables")("resumed").success(), "0 0 0\nlocked\n");
 }
 
 #[test]

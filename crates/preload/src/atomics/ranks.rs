@@ -37,6 +37,8 @@ static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
 
 thread_local! {
     static IS_LISTENER: Cell<bool> = const { Cell::new(false) };
+    /// The start and end of the lock whose [books](keeping_books) this thread is keeping.
+    static BOOKS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
 }
 
 /// Whether the calling thread takes the rank's interrupts.
@@ -211,7 +213,21 @@ fn before_call(call: &Call) {
 fn has_written_under(lock: LockId) -> bool {
     // That finds the latest writes.
     insist(Call::PublishAroundSections);
-    runtime::inspect(move |worker| worker.has_written_under(lock))
+    let (start, end) = BOOKS.get();
+    runtime::inspect(move |worker| {
+        worker.written_under(lock).any(|run| run.start.0 < start || end < run.end.0)
+    })
+}
+
+/// Runs a call on a lock that saves these bytes of its own. They follow from nothing that the program has changed.
+pub fn keeping_books<T>(bytes: Range<u64>, call: impl FnOnce() -> T) -> T {
+    if !MAY_BE_TAKEN_BACK.get() {
+        return call();
+    }
+    let outer = BOOKS.replace((bytes.start, bytes.end));
+    let result = call();
+    BOOKS.set(outer);
+    result
 }
 
 /// A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
