@@ -98,7 +98,7 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
             State::AsRead
         }
         Some(false) => State::Changed,
-        // Each machine's copy has a time of its own, and what keeps growing is never hashed whole.
+        // Each machine's copy has a time of its own, and of what keeps growing only the first reading is hashed whole.
         None if !is_here || status.len() > then.length => State::AsRead,
         None => State::Doubtful,
     })

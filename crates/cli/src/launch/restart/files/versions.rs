@@ -23,6 +23,8 @@ const PIECE_BYTES: u64 = 1 << 20;
 const MAX_KNOWN: usize = 100_000;
 
 type Hash = [u8; 32];
+/// A device, a length and a [`Version::stamp`].
+type Key = (u64, u64, (u64, SystemTime));
 
 /// What is known of a file for as long as its [`key`] stays the same.
 #[derive(Clone, Copy)]
@@ -32,13 +34,13 @@ struct Known {
     start: (u64, Hash),
 }
 
-fn known() -> MutexGuard<'static, BTreeMap<[i64; 5], Known>> {
-    static KNOWN: Mutex<BTreeMap<[i64; 5], Known>> = Mutex::new(BTreeMap::new());
+fn known() -> MutexGuard<'static, BTreeMap<Key, Known>> {
+    static KNOWN: Mutex<BTreeMap<Key, Known>> = Mutex::new(BTreeMap::new());
     KNOWN.lock().expect("a panic aborts")
 }
 
-fn key(status: &Metadata) -> [i64; 5] {
-    [status.dev() as i64, status.ino() as i64, status.len() as i64, status.ctime(), status.ctime_nsec()]
+fn key(status: &Metadata) -> Key {
+    (status.dev(), status.len(), stamp_of(status))
 }
 
 /// As in [`Version::stamp`].
@@ -119,6 +121,17 @@ pub fn hash_more(path: &Path, version: &Version) -> Option<Version> {
     remember(&status, Known { start: extend(path, found.start, status.len()).ok()?, ..found });
     // If it has been written to meanwhile, it has another key.
     version_of(path).filter(|now| now.is_like(version))
+}
+
+/// The same for a file that has grown since it was that `version`. What else has changed in it so far goes into the hash.
+pub fn hash_more_of_grown(path: &Path, version: &Version) -> Option<Version> {
+    let status =
+        fs::metadata(path).ok().filter(|it| it.ino() == version.stamp.0 && it.len() > version.length)?;
+    let key = (status.dev(), version.length, version.stamp);
+    let found = known().get(&key).copied()?;
+    let start = extend(path, found.start, version.length).ok()?;
+    known().insert(key, Known { start, ..found });
+    Some(Version { whole: (start.0 == version.length).then_some(start.1), ..*version })
 }
 
 /// Takes the hash of a file's first bytes one piece further.

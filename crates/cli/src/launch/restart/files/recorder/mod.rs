@@ -74,8 +74,8 @@ pub struct Recorder {
     /// The records of all those which the log lacks.
     unsent: Vec<Record>,
     unsent_since: Option<Instant>,
-    /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
-    unhashed: VecDeque<Reading>,
+    /// The files that have yet to be hashed whole, each with whether that is its first reading, and how much has been hashed while the program waited.
+    unhashed: VecDeque<(Reading, bool)>,
     promptly_hashed: u64,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,

@@ -81,12 +81,19 @@ impl Recorder {
     /// that would keep a folder on a file server from being removed.
     pub fn hash_more(&mut self) -> Vec<Record> {
         let is_wanted = |it: &Reading| !self.has_given_up && !self.known.contains_key(Path::new(&it.target));
-        let Some(reading) = self.unhashed.pop_front().filter(is_wanted) else { return Vec::new() };
-        match versions::hash_more(reading.target.as_ref(), &reading.version) {
+        let Some((reading, is_first)) = self.unhashed.pop_front().filter(|it| is_wanted(&it.0)) else {
+            return Vec::new();
+        };
+        let (path, then) = (Path::new(&reading.target), &reading.version);
+        let of_grown = || is_first.then(|| versions::hash_more_of_grown(path, then))?;
+        match of_grown().or_else(|| versions::hash_more(path, then)).or_else(of_grown) {
             Some(version) if version.whole.is_some() => {
-                return vec![Record::Read(Reading { version, ..reading })];
+                // The last record of a file must be that of its last reading.
+                let last = self.read.get(reading.place.path()).map(|it| &it.0);
+                let last = last.filter(|it| !it.version.is_like(&version)).cloned();
+                return [Reading { version, ..reading }].into_iter().chain(last).map(Record::Read).collect();
             }
-            Some(_) => self.unhashed.push_front(reading),
+            Some(_) => self.unhashed.push_front((reading, is_first)),
             None => {}
         }
         Vec::new()
@@ -204,9 +211,9 @@ impl Recorder {
             reader,
             seen,
         };
-        self.read.insert(path, (reading.clone(), [reader].into()));
+        let is_first = self.read.insert(path, (reading.clone(), [reader].into())).is_none();
         if version.whole.is_none() && version.length <= MAX_HASHED_BYTES && self.unhashed.len() < MAX_READ {
-            self.unhashed.push_back(reading.clone());
+            self.unhashed.push_back((reading.clone(), is_first));
         }
         self.send_soon(Record::Read(reading));
     }

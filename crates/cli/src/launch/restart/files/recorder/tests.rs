@@ -69,3 +69,24 @@ fn a_failure_to_look_is_not_taken_for_a_missing_file() {
     assert!(matches!(look_at(missing), Ok(Some(Was::Nothing))) && matches!(look(missing), Ok(None)));
     assert!(look_at(failing).is_err() && look(failing).is_err());
 }
+
+#[test]
+fn an_input_is_hashed_though_it_grows_meanwhile() {
+    use std::os::unix::fs::FileExt;
+    let (folder, mut log) = (tempfile::tempdir().unwrap(), lockclock_protocol::restart::UndoLog::default());
+    let mut machine = Recorder { promptly_hashed: u64::MAX, ..Recorder::default() };
+    let path = folder.path().canonicalize().unwrap().join("traces");
+    let file = File::create(&path).unwrap();
+    for length in [3 << 20, 4 << 20] {
+        file.set_len(length).unwrap();
+        machine.note_version(WorkerId(0), path.clone(), &path);
+    }
+    log.add(CheckpointId::default(), machine.settle());
+    while machine.has_unhashed() {
+        file.set_len(file.metadata().unwrap().len() + 1).unwrap();
+        log.add(CheckpointId::default(), machine.hash_more());
+    }
+    assert_eq!(check_inputs(&log, Peer::default(), |_| true), Ok(()));
+    file.write_all_at(b"!", 10_000).unwrap();
+    assert!(check_inputs(&log, Peer::default(), |_| true).is_err());
+}
