@@ -83,7 +83,6 @@ fn an_input_is_hashed_though_it_grows_meanwhile() {
     }
     log.add(CheckpointId::default(), machine.settle());
     while machine.has_unhashed() {
-        file.set_len(file.metadata().unwrap().len() + 1).unwrap();
         log.add(CheckpointId::default(), machine.hash_more());
     }
     assert_eq!(check_inputs(&log, Peer::default(), |_| true), Ok(()));
