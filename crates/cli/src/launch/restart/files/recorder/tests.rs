@@ -77,13 +77,12 @@ fn an_input_is_hashed_though_it_grows_meanwhile() {
     let mut machine = Recorder { promptly_hashed: u64::MAX, ..Recorder::default() };
     let path = folder.path().canonicalize().unwrap().join("traces");
     let file = File::create(&path).unwrap();
-    for length in [3 << 20, 4 << 20] {
-        file.set_len(length).unwrap();
+    file.set_len(3 << 20).unwrap();
+    machine.note_version(WorkerId(0), path.clone(), &path);
+    for added in 1..=3 {
+        file.set_len((3 << 20) + added).unwrap();
         machine.note_version(WorkerId(0), path.clone(), &path);
-    }
-    log.add(CheckpointId::default(), machine.settle());
-    while machine.has_unhashed() {
-        log.add(CheckpointId::default(), machine.hash_more());
+        log.add(CheckpointId::default(), [machine.settle(), machine.hash_more()].concat());
     }
     assert_eq!(check_inputs(&log, Peer::default(), |_| true), Ok(()));
     file.write_all_at(b"!", 10_000).unwrap();
