@@ -85,6 +85,8 @@ fn an_input_is_hashed_though_it_grows_meanwhile() {
         log.add(CheckpointId::default(), [machine.settle(), machine.hash_more()].concat());
     }
     assert_eq!(check_inputs(&log, Peer::default(), |_| true), Ok(()));
-    file.write_all_at(b"!", 10_000).unwrap();
-    assert!(check_inputs(&log, Peer::default(), |_| true).is_err());
+    file.write_all_at(b"!", 10_000).and_then(|()| file.set_len(4 << 20)).unwrap();
+    machine.note_version(WorkerId(0), path.clone(), &path);
+    log.add(CheckpointId::default(), machine.settle());
+    assert!(check_inputs(&log, Peer::default(), |_| true).unwrap_err().contains("has changed"));
 }
