@@ -650,7 +650,16 @@ impl UndoLog {
             .collect()
     }
 
-    /// Those of an undoing that has yet to be completed.
+    /// The attempts at an undoing that has yet to be completed, the earliest first.
+    pub fn undoings(&self) -> Vec<CheckpointId> {
+        self.outstanding_entries()
+            .iter()
+            .filter(|it| matches!(it.1, Record::Undoing))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// The wings of such an undoing.
     pub fn wings_in_use(&self) -> impl Iterator<Item = &Wing> {
         self.outstanding().filter_map(Record::wing)
     }

@@ -369,9 +369,9 @@ impl Machine {
     }
 
     /// Has a duty use [`wings`].
-    fn enter_wings(&self, duty: &mut Duty) -> Result<(), Failure> {
+    fn enter_wings(&self, duty: &mut Duty, heritage: &Heritage) -> Result<(), Failure> {
         self.await_lease()?;
-        let (new, durable) = (wings::make(duty), self.term.warden.folder.is_some());
+        let (new, durable) = (wings::make(duty, &heritage.undo), self.term.warden.folder.is_some());
         files::sync(new.iter().map(|it| it.path.as_ref()).filter(|_| durable), durable)
             .map_err(Failure::Obstacle)?;
         let records = new.iter().map(|it| Record::Wing(Box::new(it.clone())));
@@ -523,7 +523,7 @@ impl Host for Machine {
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure> {
         self.survey = None;
         let (term, mut duty) = (&self.term, std::mem::take(&mut self.duty));
-        self.enter_wings(&mut duty)?;
+        self.enter_wings(&mut duty, heritage)?;
         let aside = Aside::new(term.incarnation.origin, term.me().disks);
         let was_there = aside.path().exists();
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));

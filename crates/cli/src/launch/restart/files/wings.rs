@@ -7,7 +7,7 @@
 use super::names::place_of;
 use super::survey::Duty;
 use super::{caches, look, may_pass};
-use lockclock_protocol::restart::{Failure, Over, Peer, Record, Traits, UndoLog, Was, Wing};
+use lockclock_protocol::restart::{CheckpointId, Failure, Over, Peer, Record, Traits, UndoLog, Was, Wing};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,14 +91,44 @@ fn awaited_names(duty: &Duty) -> BTreeMap<&Path, Vec<OsString>> {
     names
 }
 
+/// How the names of the wings begin that one attempt makes.
+fn prefix(attempt: &CheckpointId) -> String {
+    format!(".lockclock-back-{:x}-{}-", attempt.founder, attempt.incarnation)
+}
+
+/// Removes those that `earlier` attempts have made and not lived to log. They are empty.
+fn sweep(duty: &Duty, log: &UndoLog, earlier: &[CheckpointId]) {
+    let (prefixes, used) = (
+        Vec::from_iter(earlier.iter().map(prefix)),
+        BTreeSet::from_iter(log.wings_in_use().map(|it| Path::new(&it.path))),
+    );
+    let names = Vec::from_iter(duty.paths().map(|it| duty.wings.public(it)));
+    let folders = BTreeSet::from_iter(names.iter().flat_map(|it| it.ancestors().skip(1)));
+    caches::renew(folders.iter().copied());
+    for entry in folders.into_iter().flat_map(fs::read_dir).flatten().flatten() {
+        let (name, path) = (entry.file_name(), entry.path());
+        if prefixes.iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()))
+            && !used.contains(&*path)
+        {
+            fs::remove_dir(&path)
+                .unwrap_or_else(|error| debug!(?path, "another may have removed it: {error}"));
+        }
+    }
+}
+
 /// Makes the wings that a duty lacks. They are to be logged, and then [entered](enter).
 ///
 /// Each is made in its folder, so that it inherits what a file would there. Then it is moved up, out of the way of those who look for
 /// tasks, if a rename can cross that border at all. Where not even a directory can be made, as on a full disk, names are used as they are.
-pub fn make(duty: &Duty) -> Vec<Wing> {
+pub fn make(duty: &Duty, log: &UndoLog) -> Vec<Wing> {
+    let mut attempts = log.undoings();
+    let prefix = prefix(&attempts.pop().unwrap_or_default());
+    if !attempts.is_empty() {
+        sweep(duty, log, &attempts);
+    }
     let (names, logged) = (awaited_names(duty), duty.earliest());
     let make = |(&folder, its): (&&Path, &Vec<OsString>)| {
-        let name = format!(".lockclock-back-{:016x}", u64::from_le_bytes(lockclock_node::seal::random()));
+        let name = format!("{prefix}{:016x}", u64::from_le_bytes(lockclock_node::seal::random()));
         let first = folder.join(&name);
         fs::DirBuilder::new().mode(0o700).create(&first).ok()?;
         let above = folder.ancestors().filter(|it| !names.contains_key(it) && !logged.contains_key(it));
@@ -184,7 +214,7 @@ pub fn abandon(wing: &Wing) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lockclock_protocol::restart::{CheckpointId, Place};
+    use lockclock_protocol::restart::Place;
     use std::path::PathBuf;
 
     #[test]
@@ -196,7 +226,11 @@ mod tests {
         let removed = |it: &PathBuf| {
             Record::Name(Place { disks: None, path: it.into() }, Was::File(0, Traits::default()))
         };
-        let wing = make(&Duty { records: tasks.iter().map(removed).collect(), ..Duty::default() }).remove(0);
+        let wing = make(
+            &Duty { records: tasks.iter().map(removed).collect(), ..Duty::default() },
+            &UndoLog::default(),
+        )
+        .remove(0);
         wing.moves().for_each(|[private, _]| fs::write(private, "old").unwrap());
         let mut log = UndoLog::default();
         let mut leave_after = |record| {
