@@ -1,5 +1,6 @@
 // Scenes in which another program may use the job's files. Each does its work, says "at one", and waits for a file of that name.
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -88,6 +89,10 @@ int main(int argc, char **argv) {
         NEED(!memcmp(first, "05", 2) && write(creat("data", 0600), "1", 1) == 1 && !unlink("latest") && !link("data", "latest"));
     } else if (!strcmp(scene, "linked_old")) {
         NEED(!link("data", "made") && write(open("made", O_WRONLY), "1", 1) == 1);
+    } else if (!strcmp(scene, "errors")) {
+        NEED(!symlink(".", "here") && unlink("here/") && errno == ENOTDIR && unlink(".") && errno == EISDIR);
+        NEED(rename("none", "data/new") && errno == ENOTDIR && renameat(AT_FDCWD, "none", 99, "new") && errno == EBADF);
+        NEED(rename("none", "new") && errno == ENOENT && rename("none/old", "data/new") && errno == ENOENT);
     } else if (!strcmp(scene, "gathers")) {
         int files[GATHERS];
         for (int it = 0; it < GATHERS; it++) {

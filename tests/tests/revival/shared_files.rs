@@ -147,3 +147,8 @@ fn a_hard_link_is_undone_if_its_file_is_new() {
     assert_goes_back(Play::on(sandbox, NEVER, "relinked"));
     play("linked_old").assert_cannot_go_back("made a hard link");
 }
+
+#[test]
+fn a_call_that_would_take_nothing_gives_its_native_error() {
+    play("errors").assert_right();
+}

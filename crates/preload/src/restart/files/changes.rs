@@ -132,8 +132,18 @@ pub(super) fn takes_nothing(call: SystemCall) -> Option<Errno> {
             let above = PathBuf::from(path).join("..");
             accessat(directory, above, Access::WRITE_OK, AtFlags::empty()).ok().map(|()| Errno::ISDIR)
         }
-        found => found.err().filter(|&it| it == Errno::NOENT),
+        Err(Errno::NOENT) => Some(error_on_the_way(call).unwrap_or(Errno::NOENT)),
+        _ => None,
     }
+}
+
+/// A rename finds the directories of both its names before it looks for its file.
+fn error_on_the_way(call: SystemCall) -> Option<Errno> {
+    let Change::Move(from, to) = change_of(call)? else { return None };
+    [from, to].into_iter().find_map(|Name { directory, path, .. }| {
+        let directory = if directory < 0 { rustix::fs::CWD } else { borrow(directory) };
+        statat(directory, PathBuf::from(path).parent()?.join("."), AtFlags::empty()).err()
+    })
 }
 
 pub(super) fn change_of(call: SystemCall) -> Option<Change> {
