@@ -329,7 +329,14 @@ impl<'a> Undoing<'a> {
         new.sort_by_cached_key(|path| {
             (look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())), guards.has(path))
         });
+        // These are waited for together and once they are empty, so that nothing is lost which another writes meanwhile.
+        let mut emptied = Vec::new();
         for path in new {
+            if !emptied.is_empty()
+                && (guards.has(path) || look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())))
+            {
+                self.remove_abandoned(put_back, std::mem::take(&mut emptied))?;
+            }
             if let Ok(Some(now)) = look(path)
                 && now.is_file()
                 && shareable.contains(path)
@@ -347,10 +354,22 @@ impl<'a> Undoing<'a> {
                 }
                 if self.users.has_other(path, &now, may_be_awaited) {
                     put_back(path, &|path| if was_guard { Ok(()) } else { self.shorten(path, 0) })?;
+                    emptied.extend((!was_guard).then_some(path));
                     continue;
                 }
             }
             self.clear(put_back, path, &Was::Nothing)?;
+        }
+        self.remove_abandoned(put_back, emptied)
+    }
+
+    /// Removes those whose unseen users go without writing, as the job's own worker does that is ending in another container.
+    fn remove_abandoned(&self, put_back: PutBack, emptied: Vec<&Path>) -> Result<(), Failure> {
+        for path in emptied {
+            let empty = || look(path).ok().flatten().filter(|it| it.is_file() && it.len() == 0);
+            if empty().is_some_and(|now| !self.users.has_lasting_other(path, &now)) && empty().is_some() {
+                self.clear(put_back, path, &Was::Nothing)?;
+            }
         }
         Ok(())
     }

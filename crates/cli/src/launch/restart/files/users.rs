@@ -11,7 +11,7 @@
 
 use super::locks::{is_refused, lost_with_machines};
 use super::names::is_local;
-use super::sight::{descriptors_on, flags_of, has_memory, lives};
+use super::sight::{descriptors_on, flags_of, has_memory};
 use lockclock_protocol::restart::{Lock, UndoLog};
 use lockclock_sys::file_locks::is_open_elsewhere;
 use std::cell::OnceCell;
@@ -59,7 +59,7 @@ impl<'a> Users<'a> {
         self.outlasts(Duration::ZERO, || self.user(path, now, may_be_awaited))
     }
 
-    /// The same, where the answer would stop the job. It also waits for a worker that is ending in another container.
+    /// The same, but it also waits for a worker that is ending in another container.
     /// What others write meanwhile must be looked for afterwards.
     pub fn has_lasting_other(&self, path: &Path, now: &Metadata) -> bool {
         self.outlasts(PATIENCE, || self.user(path, now, false))
@@ -138,19 +138,23 @@ fn processes() -> impl Iterator<Item = u32> {
         .filter_map(|it| it.file_name().to_str()?.parse().ok())
 }
 
-/// Whether it has begun to exit, and some thread of it is not yet a zombie.
+/// Whether its first thread has begun to exit, and some thread that has been killed or is exiting is not yet a zombie.
 fn is_ending(pid: u32) -> bool {
-    /// From `linux/sched.h`.
-    const PF_EXITING: u32 = 4;
-    let status = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let threads = || fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    has_ended(format!("/proc/{pid}").as_ref()).is_some()
+        && threads().any(|it| has_ended(&it.path()) == Some(false))
+}
+
+/// Takes a thread's folder in `/proc`. Nothing, unless it is bound to end.
+fn has_ended(thread: &Path) -> Option<bool> {
+    /// `PF_EXITING` and `PF_SIGNALED` of `linux/sched.h`.
+    const ENDING: u64 = 0x404;
+    let status = fs::read(thread.join("stat")).ok()?;
     let status = String::from_utf8_lossy(&status);
-    let fields = Vec::from_iter(status.rsplit(')').take(1).flat_map(str::split_whitespace));
-    let [Some(&state), Some(flags), Some(&threads)] = [0, 6, 17].map(|index| fields.get(index)) else {
-        return false;
-    };
-    flags.parse().is_ok_and(|flags: u32| flags & PF_EXITING != 0)
-        && (state != "Z" || threads != "1")
-        && !lives(pid)
+    let field = |index| status.rsplit_once(')')?.1.split_whitespace().nth(index);
+    let has =
+        |index, bits: u64| field(index).is_some_and(|it| it.parse().is_ok_and(|it: u64| it & bits != 0));
+    (has(6, ENDING) || has(28, 1 << (libc::SIGKILL - 1))).then(|| field(0) == Some("Z"))
 }
 
 /// The processes that can be seen to have a file open, each with its descriptor.
