@@ -595,6 +595,12 @@ fn an_unmapped_range_can_be_mapped_again_and_has_no_block_of_mallocs() {
     ["", "--on-failure continue"].iter().for_each(|options| program.agrees(options, &["sizes"]));
 }
 
+#[test]
+fn a_large_range_that_has_just_been_unmapped_has_no_block_of_mallocs() {
+    let program = Program::new("mapped_again_large.c");
+    ["", "--on-failure continue"].iter().for_each(|options| program.agrees(options, &["sizes"]));
+}
+
 /// `RANDOM_FILES=FIRST,COUNT` chooses other seeds.
 #[test]
 fn random_calls_on_files_have_their_native_results_at_every_ending() {

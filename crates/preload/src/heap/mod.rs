@@ -55,7 +55,7 @@ pub fn with_room_to_grow(old: usize, new: usize) -> usize {
 /// Zeroed pages for a mapping.
 pub fn allocate_mapping(size: usize) -> Option<usize> {
     let Some(class) = Class::fitting(size, PAGE_SIZE) else { return allocate(size, PAGE_SIZE, true) };
-    CACHE.with(|cache| cache.take(Some(class.for_mappings()), size)).map(|taken| prepare(taken, size, true))
+    CACHE.with(|cache| cache.take_mapping(class.for_mappings(), size)).map(|taken| prepare(taken, size, true))
 }
 
 /// Allocates the very block that holds `address`, zeroed, if it has been freed, is still with this worker, and is of
@@ -116,6 +116,11 @@ pub fn free(block: usize) {
     }
     scratch::forget(block);
     CACHE.with(|cache| cache.free(block));
+}
+
+pub fn free_mapping(block: usize) {
+    CACHE.with(|cache| cache.note_unmapped(block));
+    free(block);
 }
 
 /// The block that holds an address of the heap.

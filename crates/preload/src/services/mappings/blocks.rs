@@ -154,7 +154,7 @@ impl Block {
     pub fn unmap(&mut self, part: &Range<usize>) {
         if clamp(part, &self.range()) == self.range() || self.locked(|block| block.mark(part, true)) {
             self.magic = RELEASED;
-            heap::free(std::ptr::from_mut(self).addr());
+            heap::free_mapping(std::ptr::from_mut(self).addr());
         }
     }
 }
