@@ -265,6 +265,11 @@ fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
 }
 
 #[test]
+fn a_second_threads_exec_survives_the_atomics_of_other_ranks() {
+    passes("lives", "exec_amid_atomics", 3, 4);
+}
+
+#[test]
 fn an_exec_stops_the_job_only_if_part_of_an_open_section_is_saved() {
     assert_eq!(run("lives", "exec_in_a_section", "--ranks 2", MECHANISMS[0]).success(), "ok\nok\n");
     for case in ["exec_in_a_section 1", "exec_in_a_section 2"] {

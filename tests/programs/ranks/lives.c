@@ -236,7 +236,25 @@ static void exec_in_a_section(void) {
     OK(pthread_mutex_unlock(&books->outer));
 }
 
-MAIN(CASE(exec_in_a_section),
+static void *become_another(void *count) {
+    for (int turn = 0; turn < 3; turn++) {
+        for (long seen = __atomic_load_n((long *)count, __ATOMIC_SEQ_CST); __atomic_load_n((long *)count, __ATOMIC_SEQ_CST) < seen + 5;) usleep(1000);
+        EQUAL(execl(turn < 2 ? "/missing" : "/bin/sh", "sh", "-c", "sleep 0.1; echo $3", "0", "1", "2", "ok", NULL), -1);
+        EQUAL(errno, ENOENT);
+    }
+    return NULL;
+}
+
+/* All but the first rank become another program, by their second threads. */
+static void exec_amid_atomics(void) {
+    long *count = region("count", sizeof *count);
+    pthread_t thread;
+    BARRIER();
+    if (rank) OK(pthread_create(&thread, NULL, become_another, count));
+    while (lockclock_alive(1) || lockclock_alive(2) || lockclock_alive(3)) __sync_fetch_and_add(count, 1);
+}
+
+MAIN(CASE(exec_in_a_section), CASE(exec_amid_atomics),
      CASE(an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked),
      CASE(an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part),
      CASE(an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out),

@@ -4,13 +4,37 @@
 #![cfg(target_arch = "x86_64")]
 
 use super::Next;
-use crate::runtime::before_exec;
+use crate::runtime::{before_exec, interrupts};
 use std::arch::naked_asm;
+use std::cell::Cell;
 use std::ffi::c_void;
 
-extern "C" fn before(function: &Next) -> *mut c_void {
+thread_local! {
+    /// Where the program goes on after [`failed`].
+    static CALLER: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+extern "C" fn before(function: &Next, return_address: &mut usize) -> *mut c_void {
     before_exec();
+    if CALLER.get().is_none() && interrupts::ignore_for_exec(true) {
+        CALLER.set(Some(std::mem::replace(return_address, failed as unsafe extern "C" fn() as usize)));
+    }
     function.address()
+}
+
+extern "C" fn after() -> usize {
+    // SAFETY: it is this thread's own.
+    let errno = unsafe { *libc::__errno_location() };
+    let caller = CALLER.take().expect("`before` has set it");
+    interrupts::ignore_for_exec(false);
+    super::fail(errno);
+    caller
+}
+
+/// Is returned to in place of the program, and goes on there once it has called [`after`].
+#[unsafe(naked)]
+unsafe extern "C" fn failed() {
+    naked_asm!("push rax", "push rax", "call {}", "mov [rsp + 8], rax", "pop rax", "ret", sym after)
 }
 
 /// Calls [`before`] for the function in `r11`, and goes on there.
@@ -21,6 +45,7 @@ unsafe extern "C" fn pass_on() {
         "push \\register",
         ".endr",
         "mov rdi, r11",
+        "lea rsi, [rsp + 7 * 8]",
         "call {before}",
         "mov r11, rax",
         ".irp register, rax, r9, r8, rcx, rdx, rsi, rdi",

@@ -4,7 +4,7 @@
 //! comes while the thread is in the runtime is served as it leaves, so the program takes no step in between.
 
 use super::inside::{INTERRUPT, IS_INTERRUPTIBLE};
-use super::state::{forbid_faults, on_private_stack, runtime, with_driver};
+use super::state::{forbid_faults, joined, on_private_stack, runtime, with_driver};
 use super::{exempt, holding_handlers, mail, own_time, pause, privately, turns};
 use lockclock_memory::PageMap;
 use lockclock_protocol::call::Call;
@@ -17,7 +17,7 @@ use rustix::process::getpid;
 use rustix::thread::gettid;
 use std::cell::Cell;
 use std::sync::OnceLock;
-use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst, compiler_fence};
 use std::time::Duration;
 
 /// How soon a stand-in looks again whether another thread's call has ended: at first, and at the latest.
@@ -26,6 +26,8 @@ const LAST_LOOK: Duration = Duration::from_millis(10);
 
 static SERVE: OnceLock<fn()> = OnceLock::new();
 static ON_REMINDER: OnceLock<fn(bool)> = OnceLock::new();
+static ON_EXEC: OnceLock<fn(bool)> = OnceLock::new();
+static ARE_IGNORED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IS_HOLDING: Cell<bool> = const { Cell::new(false) };
@@ -86,6 +88,22 @@ pub fn set_stand_in(has_one: bool) -> bool {
     with_driver(|driver| driver.interrupt().set_stand_in(has_one))
 }
 
+/// Has `ignore` called with true before any thread of the rank's calls `exec`, and with false if that has failed.
+pub fn on_exec(ignore: fn(bool)) {
+    ON_EXEC.get_or_init(|| ignore);
+}
+
+/// Calls that, unless this is a child. Tells whether it has.
+pub(crate) fn ignore_for_exec(begins: bool) -> bool {
+    let is_rank = || joined() && getpid().as_raw_pid() == runtime().process.load(SeqCst);
+    ON_EXEC.get().filter(|_| is_rank()).inspect(|ignore| ignore(begins)).is_some()
+}
+
+/// Says whether the signal is ignored. The thread that would take it then loads as the others do.
+pub fn set_ignored(are_ignored: bool) {
+    ARE_IGNORED.store(are_ignored, SeqCst);
+}
+
 /// For the signal's handler.
 pub fn handle() {
     INTERRUPT.set(Some(take_chance));
@@ -119,8 +137,8 @@ pub fn after<T>(work: impl FnOnce() -> T) -> T {
 /// Runs `load` on pages that are fresh as of the latest interrupt, and while no other worker's hold is under way. `None` if one has begun
 /// meanwhile. That can happen only to a rank's thread which does not take the signal.
 pub fn between<T>(load: impl FnOnce() -> T) -> Option<T> {
-    if IS_INTERRUPTIBLE.get() {
-        return Some(load());
+    if IS_INTERRUPTIBLE.get() && !ARE_IGNORED.load(SeqCst) {
+        return Some(load()).filter(|_| !ARE_IGNORED.load(SeqCst));
     }
     let is_latest = |&(interrupt, number): &(&Interrupt, u32)| interrupt.latest() == number;
     let (interrupt, number) = CAUGHT_UP.get().filter(is_latest).unwrap_or_else(catch_up);
