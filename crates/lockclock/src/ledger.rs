@@ -3,12 +3,17 @@
 //! Such a change is saved at once, and the rest of its section only at the unlock. So its old value is saved with it, in an entry, and a
 //! *receipt* for that is written as a part of the section. A job that resumes takes back the changes that have no receipts, latest first.
 //!
-//! Why no other write is lost. A change is taken back only if no other rank has loaded it, no later one of those bytes stands, and they still hold what it stored.
+//! Why nothing saved follows from such a change. A rank's open changes are taken back all together, or else all *stand*. They stand once
+//! another rank has loaded one, a later change of the same bytes stands, those bytes have been stored to plainly, or the rank has saved
+//! anything later but listed changes.
+//!
+//! Why nobody is granted half a section. Each lock that is held at such a change has an entry too. If a rank's changes stand, its locks
+//! whose entries have no receipts are [barred], in this job and the later ones.
 
-use crate::runtime;
+use crate::runtime::{self, barred};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
+use lockclock_protocol::call::{Answer, Call, Question};
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
@@ -16,6 +21,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 const NAME: &str = "lockclock\0ledger";
 const ROOM: usize = 4096;
+/// Beyond so many entries, changes stand. The rest are for saying so, and for locks.
+const ROOM_FOR_CHANGES: usize = 3072;
 /// A larger object has several entries.
 const WIDTH: usize = 16;
 
@@ -40,6 +47,10 @@ struct Entry {
 }
 
 impl Entry {
+    /// Says only that its lock is held. If its values differ, the rank's changes stand.
+    const HELD: Self =
+        Self { number: 0, rank: 0, lock: 0, start: 0, end: 0, old: [0; WIDTH], new: [0; WIDTH] };
+
     fn overlaps(&self, bytes: &Range<usize>) -> bool {
         self.start.max(bytes.start) < self.end.min(bytes.end)
     }
@@ -57,23 +68,29 @@ pub struct Ledger {
     /// The slots from this one up are free.
     used: Cell<usize>,
     entries: [Cell<Entry>; ROOM],
+    /// How many locks this job and the earlier ones have barred.
+    barred: Cell<u64>,
     /// For each slot, the number of the last entry there whose section has been saved.
     receipts: Receipts,
 }
 
-fn ask_for(bytes: u64) -> Outcome {
-    runtime::call(Call::Ask(Question::Region { name: runtime::privately(|| NAME.to_owned()), bytes }))
+fn name() -> String {
+    runtime::privately(|| NAME.to_owned())
 }
 
 /// To be called before the program is given a region: takes back what the job that this one resumes has left open.
 pub(crate) fn settle() {
     if runtime::welcome().run > 1 && PLACE.load(Acquire) == UNKNOWN {
-        // That makes no region.
-        match ask_for(u64::MAX) {
-            Err(Refusal::WrongSize) => _ = open(),
+        match runtime::call(Call::Ask(Question::HasRegion(name()))) {
+            Ok(_) => _ = open(),
             _ => _ = PLACE.compare_exchange(UNKNOWN, NOT_INHERITED, Release, Acquire),
         }
     }
+}
+
+/// Whether this lock is the one that [`open`] takes.
+pub fn has_lock(LockId(name): LockId) -> bool {
+    barred::LEDGER.get().is_some_and(|pages| pages.contains(&name.page()))
 }
 
 /// The job's ledger, if it needs one and has the space.
@@ -82,20 +99,27 @@ pub fn open() -> Option<&'static Ledger> {
     // SAFETY: it is given only that region's address, and any bytes are a ledger.
     let at = |address: usize| unsafe { &*(address as *const Ledger) };
     if run != 0 && PLACE.load(Acquire) < NO_SPACE {
-        let Ok(Answer::Address(Address(start))) = ask_for(size_of::<Ledger>() as u64) else {
+        let question = Question::Region { name: name(), bytes: size_of::<Ledger>() as u64 };
+        let Ok(Answer::Address(Address(start))) = runtime::call(Call::Ask(question)) else {
             PLACE.store(NO_SPACE, Release);
             return None;
         };
         let (ledger, lock) = (at(start as usize), LockId(Address(start + 1)));
         let call = |call| _ = runtime::call(call).expect("none of these is refused");
         runtime::holding_handlers(|| {
+            barred::LEDGER
+                .get_or_init(|| Address(start).page()..Address(start + size_of::<Ledger>() as u64).page());
             call(Call::Lock(lock));
             if ledger.run.get() != run {
                 ledger.take_back();
                 ledger.run.set(run);
                 call(Call::PublishSection(lock));
             }
+            let has_barred = ledger.barred.get() != 0;
             call(Call::UnlockOwn(lock));
+            if has_barred {
+                call(Call::Ask(Question::Orphan));
+            }
         });
         PLACE.store(start as usize, Release);
     }
@@ -113,6 +137,17 @@ unsafe fn read(bytes: &Range<usize>) -> [u8; WIDTH] {
 
 fn my_rank() -> u64 {
     runtime::welcome().worker.0.into()
+}
+
+/// Whether this rank's open sections had written any of these bytes at its last lock call.
+fn is_unsaved(bytes: Range<usize>) -> bool {
+    (bytes.start / PAGE_SIZE..bytes.end.div_ceil(PAGE_SIZE)).map(|page| page * PAGE_SIZE).any(|base| {
+        let Range { start, end } = bytes;
+        let has_part =
+            move |(offset, run): (usize, &[u8])| base + offset < end && start < base + offset + run.len();
+        let page = Address(base as u64).page();
+        runtime::inspect(move |worker| worker.unsaved(page).is_some_and(|it| it.runs().any(has_part)))
+    })
 }
 
 impl Ledger {
@@ -133,19 +168,67 @@ impl Ledger {
     }
 
     fn take_back(&self) {
-        while let Some((slot, entry)) = self.slots().max_by_key(|(_, it)| it.number) {
-            let bytes = entry.start..entry.end;
-            // SAFETY: an entry is of a region's bytes, and no address is dealt again. No rank has been given that region yet.
-            unsafe {
-                if self.receipts.0[slot].get() != entry.number && read(&bytes) == entry.new {
-                    (bytes.start as *mut u8).copy_from(entry.old.as_ptr(), bytes.len());
-                    self.entries[slot].take();
-                } else {
-                    self.free(slot);
+        self.slots().filter(|&(slot, _)| !self.is_open(slot)).for_each(|(slot, _)| self.free(slot));
+        for (_, entry) in self.changes().filter(|(_, it)| self.is_overwritten(it)) {
+            self.let_stand(&(entry.start..entry.end), entry.number + 1);
+        }
+        while let Some((_, Entry { rank, .. })) =
+            self.slots().find(|(_, it)| it.start == it.end && it.old != it.new)
+        {
+            for (slot, entry) in self.slots().filter(|(_, it)| it.rank == rank) {
+                self.free(slot);
+                if entry.start == Entry::HELD.start {
+                    self.bar(entry);
                 }
             }
         }
+        while let Some((slot, entry)) = self.changes().max_by_key(|(_, it)| it.number) {
+            // SAFETY: an entry is of a region's bytes, and no address is dealt again. No rank has been given that region yet.
+            unsafe { (entry.start as *mut u8).copy_from(entry.old.as_ptr(), entry.end - entry.start) };
+            self.entries[slot].take();
+        }
+        self.slots().for_each(|(slot, _)| self.free(slot));
         self.used.set(0);
+    }
+
+    /// Those that may still be taken back.
+    fn changes(&self) -> impl Iterator<Item = (usize, Entry)> {
+        self.slots().filter(|(_, it)| it.start < it.end)
+    }
+
+    /// Whether the next change of the same bytes, or else this job, has found anything but what an entry's change stored.
+    fn is_overwritten(&self, entry: &Entry) -> bool {
+        let bytes = entry.start..entry.end;
+        let later =
+            self.changes().map(|it| it.1).filter(|it| it.number > entry.number && it.overlaps(&bytes));
+        match later.min_by_key(|it| it.number) {
+            Some(next) => (next.start..next.end) != bytes || next.old != entry.new,
+            // SAFETY: as in `take_back`.
+            None => entry.new != unsafe { read(&bytes) },
+        }
+    }
+
+    fn is_open(&self, slot: usize) -> bool {
+        self.receipts.0[slot].get() != self.entries[slot].get().number
+    }
+
+    fn bar(&self, Entry { rank, lock, .. }: Entry) {
+        // SAFETY: only locks that have room for the mark are entered, and nobody can hold one yet.
+        unsafe { barred::mark(LockId(Address(lock))) };
+        self.barred.update(|count| count + 1);
+        runtime::warn(format_args!(
+            "the last job ended while rank {rank} held the lock at {lock:#x}, and an atomic change or an initialiser within that \
+             section cannot be taken back; the rest of the section is lost, so the lock stays locked"
+        ));
+    }
+
+    /// Nothing that this rank's open sections have saved will be taken back. The caller must hold the lock of atomic changes.
+    pub fn let_own_stand(&self) {
+        for (slot, entry) in
+            self.slots().filter(|(_, it)| (it.rank, it.start) == (my_rank(), Entry::HELD.start))
+        {
+            self.entries[slot].set(Entry { new: [1; WIDTH], ..entry });
+        }
     }
 
     /// Whether another rank's change of these bytes may yet be taken back. Then even a store of the same value must be [noted](Self::note).
@@ -157,12 +240,7 @@ impl Ledger {
     fn tidy(&self) {
         for (slot, _) in self.slots().filter(|(_, it)| it.rank == my_rank()) {
             let receipt = self.receipts.0[slot].as_ptr().addr();
-            let (page, offset) = (Address(receipt as u64).page(), receipt % PAGE_SIZE);
-            let has_part = move |(start, run): (usize, &[u8])| {
-                start < offset + size_of::<u64>() && offset < start + run.len()
-            };
-            if !runtime::inspect(move |worker| worker.unsaved(page).is_some_and(|it| it.runs().any(has_part)))
-            {
+            if !is_unsaved(receipt..receipt + size_of::<u64>()) {
                 self.free(slot);
             }
         }
@@ -173,7 +251,7 @@ impl Ledger {
     }
 
     /// Has `change` store to an atomic object, within the `section` of this lock if any. What it gives besides must be called right after
-    /// the unlock, while the rank can make no other change.
+    /// the unlock, while the rank can make no other change. With an empty object only the locks are entered.
     ///
     /// # Safety
     /// The object must be in a region, and the caller must hold the lock of atomic changes.
@@ -186,7 +264,17 @@ impl Ledger {
         self.tidy();
         let earlier = self.last_number.get();
         let pieces = object.clone().step_by(WIDTH).map(|start| start..object.end.min(start + WIDTH));
-        match section.filter(|_| self.slots().count() + pieces.len() <= ROOM) {
+        // The section's own store to the object is saved with the change, and what was there before it is not known.
+        let can_list =
+            || self.slots().count() + pieces.len() <= ROOM_FOR_CHANGES && !is_unsaved(object.clone());
+        let listed = section.filter(|_| object.is_empty() || can_list());
+        if section.is_some() {
+            self.enter_locks();
+            if listed.is_none() {
+                self.let_own_stand();
+            }
+        }
+        match listed {
             // SAFETY: the caller's promise.
             Some(lock) => pieces.clone().for_each(|piece| unsafe { self.enter(piece, lock) }),
             None => self.let_stand(&object, u64::MAX),
@@ -210,6 +298,28 @@ impl Ledger {
         self.slots().filter(|(_, it)| it.overlaps(bytes)).max_by_key(|(_, it)| it.number)
     }
 
+    fn enter_locks(&self) {
+        let held = (0..).map_while(|index| runtime::inspect(move |it| it.programs_sections().nth(index)));
+        held.for_each(|LockId(Address(lock))| self.add_once(Entry { lock, ..Entry::HELD }));
+    }
+
+    fn add_once(&self, entry: Entry) {
+        if !self.slots().any(|(_, it)| (it.rank, it.lock, it.start) == (my_rank(), entry.lock, entry.start)) {
+            self.add(entry);
+        }
+    }
+
+    fn add(&self, entry: Entry) {
+        let Some(slot) = self.entries.iter().position(|it| it.get().number == 0) else {
+            runtime::fatal(format_args!(
+                "more critical sections have atomic changes within them than --data can keep track of; move those out of the sections"
+            ))
+        };
+        self.last_number.update(|number| number + 1);
+        self.used.update(|used| used.max(slot + 1));
+        self.entries[slot].set(Entry { number: self.last_number.get(), rank: my_rank(), ..entry });
+    }
+
     /// A section's successive changes of the same bytes share an entry.
     ///
     /// # Safety
@@ -220,20 +330,9 @@ impl Ledger {
             .latest(&bytes)
             .is_none_or(|(_, it)| (it.rank, it.lock, it.start, it.end) != (rank, lock, start, end))
         {
-            let slot = self.entries.iter().position(|it| it.get().number == 0).expect("there is room");
-            self.last_number.update(|number| number + 1);
-            self.used.update(|used| used.max(slot + 1));
             // SAFETY: the caller's promise.
             let old = unsafe { read(&bytes) };
-            self.entries[slot].set(Entry {
-                number: self.last_number.get(),
-                rank,
-                lock,
-                start,
-                end,
-                old,
-                new: old,
-            });
+            self.add(Entry { lock, start, end, old, new: old, ..Entry::default() });
         }
     }
 }

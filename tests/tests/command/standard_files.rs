@@ -67,8 +67,22 @@ fn or_rewinds_to_what_the_script_has_read_even_in_a_removed_file() {
 #[test]
 fn cutting_an_output_that_is_appended_to_stops_the_job() {
     let sandbox = with_program();
-    let run = "./lockclock run --on-failure restart -- ./closed_streams cuts_output";
-    let finished = sandbox.shell(&format!("echo 0 > out; echo 1 | {run} >> out")).finish();
-    assert!(finished.status.code() == Some(70) && finished.stderr.contains("appended to"), "{finished:?}");
-    assert!("0\n1\n".starts_with(&fs::read_to_string(sandbox.path("out")).unwrap()));
+    for way in ["cuts_output", "cuts_duplicate"] {
+        let run = format!("./lockclock run --on-failure restart -- ./closed_streams {way}");
+        let finished = sandbox.shell(&format!("echo 0 > out; echo 1 | {run} >> out")).finish();
+        assert!(
+            finished.status.code() == Some(70) && finished.stderr.contains("appended to"),
+            "{finished:?}"
+        );
+        assert!("0\n1\n".starts_with(&fs::read_to_string(sandbox.path("out")).unwrap()));
+    }
+}
+
+#[test]
+fn so_does_filling_in_two_fields_of_what_the_script_has_printed() {
+    let sandbox = with_program();
+    let run = "./lockclock run --on-failure restart -- ./closed_streams fills_in";
+    let finished = sandbox.shell(&format!("{{ echo '?x?'; {run}; }} < /dev/null > out")).finish();
+    assert!(finished.status.code() == Some(70) && finished.stderr.contains("before the job"), "{finished:?}");
+    assert_eq!(fs::read_to_string(sandbox.path("out")).unwrap(), "?x?\n");
 }

@@ -24,10 +24,10 @@ mod scan;
 mod sites;
 mod source;
 pub mod spinning;
-pub mod stalls;
 mod threads;
 mod ticks;
 pub mod unblocking;
+mod unrecorded;
 mod word;
 
 pub use sites::{Found, is_libatomics};

@@ -383,8 +383,6 @@ pub enum Record {
         birth: Birth,
         /// Its next name.
         to: OsString,
-        /// Whether that is in a directory of the warden's, where it is to be unlinked.
-        is_binned: bool,
     },
     /// This name has come or gone while the job still had the locks of [`Self::Guarding`], so they do not guard it.
     Unguarded(OsString),
@@ -400,6 +398,23 @@ pub enum Record {
     Wing(Box<Wing>),
     /// All have been.
     HandedBack,
+    /// Calls that take a name away may need this directory of a warden's.
+    Bin(OsString),
+    /// One is to go by way of a link there, which then tells that it has been made. Then it has [`Self::Won`].
+    Removing {
+        /// Which call.
+        attempt: Attempt,
+        /// The name.
+        place: Place,
+        /// That link.
+        turnstile: OsString,
+        /// Stands for the kernel that runs the worker.
+        kernel: u32,
+    },
+    /// This is the log of an [earlier](Self::Earlier) checkpoint, from before this signal.
+    Forgetting(i32),
+    /// With `--data`: these are to be among the next checkpoint's [marks](super::Premises::asked).
+    Asked(Vec<u16>),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -439,10 +454,13 @@ impl Record {
             | Self::PutBack
             | Self::Wing(_)
             | Self::HandedBack
+            | Self::Bin(_)
+            | Self::Removing { .. }
             | Self::Spared(_)
             | Self::Remade(..)
             | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
+            Self::Forgetting(_) | Self::Asked(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
@@ -491,6 +509,23 @@ impl Record {
                 | Self::Began(..)
                 | Self::Parted(..)
         )
+    }
+
+    /// The inode of the file whose change it tells of.
+    pub(super) fn inode_mut(&mut self) -> Option<&mut u64> {
+        Some(match self {
+            Self::Name(_, Was::File(_, Traits { inode, .. })) | Self::Bytes(.., inode) => inode,
+            Self::Moved(_, birth, _)
+            | Self::Linked(_, birth)
+            | Self::Uncopied(_, birth, _)
+            | Self::Vacated { birth, .. }
+            | Self::Taking { birth, .. }
+            | Self::Found(_, Stamp { birth, .. }) => &mut birth.inode,
+            Self::Writing(burst) => &mut burst.found.birth.inode,
+            Self::Wrote(end) => &mut end.left.birth.inode,
+            Self::Tentative(_, record) => record.inode_mut()?,
+            _ => return None,
+        })
     }
 
     pub(super) fn unwrapped(&self) -> &Self {
@@ -608,13 +643,11 @@ impl UndoLog {
             .collect()
     }
 
-    /// The directories into which files are [taken](Record::Taking) to be unlinked.
+    /// The directories of each [`Record::Bin`].
     pub fn bins(&self) -> BTreeSet<PathBuf> {
-        let bin_of = |record: &Record| match record {
-            Record::Taking { to, is_binned: true, .. } => Path::new(to).parent().map(Into::into),
-            _ => None,
-        };
-        self.records().filter_map(bin_of).collect()
+        self.records()
+            .filter_map(|it| if let Record::Bin(path) = it { Some(path.into()) } else { None })
+            .collect()
     }
 
     /// Those of an undoing that has yet to be completed.
@@ -664,6 +697,12 @@ impl UndoLog {
     pub(super) fn outstanding_entries(&self) -> &[(CheckpointId, Record)] {
         let mark = self.0.iter().rposition(|(_, record)| matches!(record, Record::PutBack));
         &self.0[mark.map_or(0, |it| it + 1)..]
+    }
+
+    /// The signal that going back is to [forget](Record::Forgetting), unless that has begun.
+    pub fn signal_to_forget(&self) -> Option<i32> {
+        let mut unbegun = self.outstanding().rev().take_while(|it| !matches!(it, Record::Undoing));
+        unbegun.find_map(|it| if let Record::Forgetting(signal) = it { Some(*signal) } else { None })
     }
 
     /// What the program has done that cannot be undone.
