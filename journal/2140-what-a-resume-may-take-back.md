@@ -16,8 +16,7 @@ The mark is the one of an exit in mid-section, so a robust mutex or a new `pthre
 We first let the changes stand at any inner unlock. An existing test has an inner section that writes nothing, so the unlock now looks for writes first.
 An update also began with a load, which let another rank's open change stand even if both sections were then lost. It no longer does.
 
-With a bar to fall back on, we first saved a rank's initialiser at once under `--data` too. That ended its deadlock, but a death right after it stopped the job and barred the lock, though nobody had used it.
-It is now left to its section until the rank saves anything else. The section is then saved so far, without its receipts, which are written at its unlock. The deadlock is open again.
+With a bar to fall back on, a rank's initialiser is saved at once under `--data` too. That ends its deadlock.
 
 An exit in a cut section with unsaved writes stops a job with `--data`. Saving the rest would bar the lock for good, where a resume can mostly take the change back.
 Under `stop`, an inner section is now saved with the outer one, as on one machine, if that has unsaved writes from before it. We first did so always, but a test holds us to the promise that a whole section is discarded.

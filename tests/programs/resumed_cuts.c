@@ -7,7 +7,6 @@
 #include <semaphore.h>
 #include <signal.h>
 #include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
@@ -41,27 +40,25 @@ static void *stand_by(void *unused) {
 
 static void hold(void) {
     static struct huge huge = {{1}};
-    int is_once = !strncmp(story, "once", 4);
+    if (is("awaited")) await("ready");
     pthread_mutex_lock(&all->lock);
     if (is("nested")) pthread_mutex_lock(&all->other);
-    if (!is_once && !is("libgomp")) __atomic_store_n(&all->earlier, 1, ORDER);
+    if (!is("once") && !is("libgomp")) __atomic_store_n(&all->earlier, 1, ORDER);
     if (is("plain")) set();
-    if (is_once) pthread_once(&all->once, set);
+    if (is("once") || is("awaited")) pthread_once(&all->once, set);
     else if (!is("libgomp")) __atomic_fetch_add(&all->large.count, 1, ORDER);
     if (is("libgomp")) {
 #pragma omp atomic
         all->sum += 1;
     }
     if (is("huge")) __atomic_store(&all->huge, &huge, ORDER);
-    if (is("inner") || is("once") || is("once_both") || is("once_whole")) save(1);
-    if (is("once_atomic") || is("once_both") || is("once_whole")) __atomic_store_n(&all->earlier, 1, ORDER);
-    if (is("once_whole")) pthread_mutex_unlock(&all->lock);
+    if (is("inner") || is("once")) save(1);
     if (is("tables")) pthread_rwlock_rdlock(&all->table), pthread_rwlock_unlock(&all->table), pthread_rwlock_wrlock(&all->table), pthread_rwlock_unlock(&all->table);
     if (is("tables") || is("written")) pthread_rwlock_wrlock(&all->table), all->copy = 1;
     if (is("written")) pthread_rwlock_unlock(&all->table);
     if (is("posted")) sem_post(&all->posts);
     cue("held");
-    if (is("once_killed")) raise(SIGKILL);
+    if (is("awaited")) save(1);
     if (is("barrier")) lockclock_barrier();
     await("done");
     dprintf(1, "%d\n", getpid());
@@ -70,11 +67,9 @@ static void hold(void) {
 static void follow(void) {
     pthread_t thread;
     struct large large;
+    if (is("awaited")) pthread_mutex_lock(&all->inner), cue("ready");
     await("held");
-    if (is("once_killed")) {
-        pthread_mutex_lock(&all->lock), load(0), pthread_once(&all->once, set), pthread_mutex_unlock(&all->lock);
-        dprintf(1, "%ld %ld\n", seen, all->large.count), exit(0);
-    }
+    if (is("awaited")) pthread_once(&all->once, set), pthread_mutex_unlock(&all->inner);
     if (is("loaded") || is("nested")) load(0);
     if (is("handler")) signal(SIGUSR1, load), raise(SIGUSR1);
     if (is("thread")) pthread_create(&thread, NULL, stand_by, NULL), await("ready"), load(0), cue("loaded"), pthread_join(thread, NULL);
@@ -89,7 +84,6 @@ static void follow(void) {
 
 int main(int argc, char **argv) {
     story = argv[1];
-    if (is("once_killed")) lockclock_handles_deaths();
     all = lockclock_region("all", sizeof *all);
     if (!is("resumed") && !is("repaired")) {
         lockclock_rank() ? hold() : follow();

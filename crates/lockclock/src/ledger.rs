@@ -231,20 +231,6 @@ impl Ledger {
         }
     }
 
-    /// Erases the receipts for these locks of this rank's, whose sections are to be saved before they end.
-    pub fn withhold_receipts(&self, is_meant: impl Fn(LockId) -> bool) {
-        let meant = self.slots().filter(|(_, it)| it.rank == my_rank() && is_meant(LockId(Address(it.lock))));
-        meant.for_each(|(slot, _)| self.receipts.0[slot].set(0));
-    }
-
-    /// To be called right before the unlock that saves the rest.
-    pub fn write_withheld_receipts(&self) {
-        // Another rank's new entry may be seen in part, and so seem to be rank 0's. It then has no lock.
-        let withheld =
-            self.slots().filter(|&(slot, it)| it.rank == my_rank() && it.lock != 0 && self.is_open(slot));
-        withheld.for_each(|(slot, entry)| self.receipts.0[slot].set(entry.number));
-    }
-
     /// Whether another rank's change of these bytes may yet be taken back. Then even a store of the same value must be [noted](Self::note).
     pub fn is_in_doubt(&self, bytes: &Range<usize>) -> bool {
         self.slots().any(|(_, it)| it.rank != my_rank() && it.overlaps(bytes))
@@ -254,7 +240,7 @@ impl Ledger {
     fn tidy(&self) {
         for (slot, _) in self.slots().filter(|(_, it)| it.rank == my_rank()) {
             let receipt = self.receipts.0[slot].as_ptr().addr();
-            if !self.is_open(slot) && !is_unsaved(receipt..receipt + size_of::<u64>()) {
+            if !is_unsaved(receipt..receipt + size_of::<u64>()) {
                 self.free(slot);
             }
         }

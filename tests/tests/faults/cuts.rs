@@ -111,7 +111,7 @@ fn assert_resumed_job_finds(story: &str, found: &str) {
 
 #[test]
 fn a_job_that_resumes_finds_nothing_of_such_a_section() {
-    for story in ["once within", "word within", "large within", "word beside"] {
+    for story in ["word within", "large within", "word beside"] {
         assert_resumed_job_finds(story, "0 0");
     }
 }
@@ -131,20 +131,15 @@ fn assert_barred(job: &Finished, output: &str, story: &str) {
 
 #[test]
 fn it_is_not_granted_the_lock_of_a_section_that_cannot_be_taken_back() {
-    for story in ["word added", "word stored"] {
+    for story in ["once within", "word added", "word stored"] {
         assert_barred(&resume(story), "", story);
     }
 }
 
-fn with_resumed_cuts() -> Sandbox {
-    let sandbox = Sandbox::new();
-    sandbox.compile_marked("tests/programs/resumed_cuts.c", &["-fopenmp", "-latomic", "-llockclock"]);
-    sandbox
-}
-
 /// Ends a job of `resumed_cuts.c` where its story says. Gives what resumes it.
 fn ended(story: &str) -> impl Fn(&str) -> Finished {
-    let sandbox = with_resumed_cuts();
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/resumed_cuts.c", &["-fopenmp", "-latomic", "-llockclock"]);
     let job =
         sandbox.start(&format!("{DATA} --name {} --ranks 2 -- ./resumed_cuts {story}", sandbox.job_name()));
     holder(&job);
@@ -161,21 +156,16 @@ fn all_of_a_sections_changes_stand_if_another_rank_has_loaded_one() {
 
 #[test]
 fn so_they_do_if_their_own_rank_has_saved_or_handed_over_anything_since() {
-    for story in ["inner", "written", "posted", "barrier"] {
+    for story in ["inner", "written", "posted", "barrier", "awaited"] {
         assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
     }
 }
 
 #[test]
 fn a_change_whose_old_value_is_not_known_bars_the_lock_too() {
-    for (story, found) in [
-        ("plain", "1 2 0\n"),
-        ("once", "0 1 1\n"),
-        ("once_atomic", "1 1 0\n"),
-        ("once_both", "1 1 1\n"),
-        ("libgomp", "0 0 0\n"),
-        ("huge", "1 1 0\n"),
-    ] {
+    for (story, found) in
+        [("plain", "1 2 0\n"), ("once", "0 1 1\n"), ("libgomp", "0 0 0\n"), ("huge", "1 1 0\n")]
+    {
         assert_barred(&ended(story)("resumed"), found, story);
     }
 }
@@ -183,18 +173,6 @@ fn a_change_whose_old_value_is_not_known_bars_the_lock_too() {
 #[test]
 fn a_read_write_locks_own_bytes_let_no_change_stand() {
     assert_eq!(ended("tables")("resumed").success(), "0 0 0\nlocked\n");
-}
-
-#[test]
-fn with_data_an_unused_initialiser_is_discarded_with_its_section() {
-    let job = with_resumed_cuts()
-        .run(&format!("{DATA} --on-failure continue --ranks 2 -- ./resumed_cuts once_killed"));
-    assert_eq!(job.stdout, "0 1\n", "{job:?}");
-}
-
-#[test]
-fn a_section_that_was_saved_early_for_its_initialiser_bars_nothing_once_it_has_ended() {
-    assert_eq!(ended("once_whole")("resumed").success(), "1 1 1\nlocked\n");
 }
 
 #[test]

@@ -15,6 +15,7 @@ use lockclock::{ledger, runtime};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
 use std::ops::Range;
@@ -30,8 +31,6 @@ const TRIES_OF_A_LOAD: u32 = 16;
 
 /// Whether a section has been entered in the ledger since this rank last let its own changes stand.
 static MAY_BE_TAKEN_BACK: Flag = Flag::new();
-/// The section that has been saved so far for an initialiser's sake, and whose receipts are to be written at its end.
-static OWES_RECEIPTS: cuts::NotedSection = cuts::NotedSection::none();
 static IS_LISTENING: Flag = Flag::new();
 /// libc's handler of the interrupts' signal, by which it cancels threads.
 static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
@@ -214,50 +213,18 @@ fn before_call(call: &Call) {
         return;
     }
     unrecorded::take().for_each(record_load);
-    let stays_open = |section| is_outside(section, saved);
-    if cuts::RANKS_HEIR.get().is_some_and(|heir| !stays_open(heir)) {
-        cuts::RANKS_HEIR.set(None);
-    } else if cuts::RANKS_HEIR.get().is_some() && saved.is_none_or(has_written_under) {
-        save_initialisers();
-    }
-    if OWES_RECEIPTS.get().is_some_and(|section| !stays_open(section))
-        && let Some(ledger) = ledger::open()
-    {
-        OWES_RECEIPTS.set(None);
-        ledger.write_withheld_receipts();
-    }
+    let leaves_cut = move |worker: &Worker| {
+        let cut = worker.cut_sections().next();
+        worker.held().map(Some).take_while(|&lock| lock != saved).any(|lock| lock == cut)
+    };
     if MAY_BE_TAKEN_BACK.get()
-        && runtime::inspect(|worker| worker.cut_sections().next()).is_some_and(stays_open)
+        && runtime::inspect(leaves_cut)
         && saved.is_none_or(has_written_under)
         && let Some(ledger) = ledger::open()
     {
-        let_own_stand(ledger);
+        MAY_BE_TAKEN_BACK.set(false);
+        atomically(&[], || ledger.let_own_stand());
     }
-}
-
-/// Whether this section is open, and began before that of `inner`, if any.
-fn is_outside(section: LockId, inner: Option<LockId>) -> bool {
-    runtime::inspect(move |it| it.held().take_while(|&lock| Some(lock) != inner).any(|lock| lock == section))
-}
-
-fn let_own_stand(ledger: &ledger::Ledger) {
-    MAY_BE_TAKEN_BACK.set(false);
-    atomically(&[], || ledger.let_own_stand());
-}
-
-/// Saves the section that initialisers have been left to, so far. A job that resumes would else run them again, over what is saved next.
-fn save_initialisers() {
-    runtime::holding_handlers(|| {
-        let Some((heir, ledger)) = cuts::RANKS_HEIR.get().zip(ledger::open()) else { return };
-        cuts::RANKS_HEIR.set(None);
-        if is_outside(heir, None) {
-            insist(Call::Cut(heir));
-            let_own_stand(ledger);
-            ledger.withhold_receipts(|lock| lock == heir || is_outside(lock, Some(heir)));
-            insist(Call::PublishSection(heir));
-            OWES_RECEIPTS.set(Some(heir));
-        }
-    });
 }
 
 fn has_written_under(lock: LockId) -> bool {
@@ -316,9 +283,6 @@ pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> 
     };
     runtime::holding_handlers(|| {
         unrecorded::take().for_each(record_load);
-        if !operands[0].is_empty() {
-            save_initialisers();
-        }
         let section = cuts::section_around(None);
         if section.is_some() {
             runtime::before_calls(before_call);

@@ -11,12 +11,11 @@ use super::context::{ACTIVE, Flag, ProcessWide, Solo, in_program, me};
 use super::layout::COMMONS;
 use super::{stack, unused_words};
 use lockclock::runtime;
-use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 /// The locks under which this worker's initialisers are running, each after a number for its thread. Their sections are not the program's.
 pub static INITIALISERS: ProcessWide<Vec<(usize, LockId)>> = ProcessWide::new(Vec::new());
@@ -28,26 +27,6 @@ static HAS_HEIR: Flag = Flag::new();
 /// The ticks and publications since there has been one. After so many, its thread counts as waiting.
 static DELAYS: AtomicU32 = AtomicU32::new(0);
 const MOST_DELAYS: u32 = 16;
-
-/// A rank's heir, in a job that a later one may resume. It is that until it ends, or the rank saves anything else.
-pub static RANKS_HEIR: NotedSection = NotedSection::none();
-
-/// One of a rank's sections, or none.
-pub struct NotedSection(AtomicU64);
-
-impl NotedSection {
-    pub const fn none() -> Self {
-        Self(AtomicU64::new(0))
-    }
-
-    pub fn get(&self) -> Option<LockId> {
-        Some(self.0.load(Relaxed)).filter(|&name| name != 0).map(|name| LockId(Address(name)))
-    }
-
-    pub fn set(&self, section: Option<LockId>) {
-        self.0.store(section.map_or(0, |LockId(name)| name.0), Relaxed);
-    }
-}
 
 /// The starts and ends of the latest blocks that this thread has allocated, and how many it has since a section last began or ended.
 static NEW_BLOCKS: [[AtomicUsize; 2]; 256] = [const { [const { AtomicUsize::new(0) }; 2] }; _];
@@ -174,9 +153,8 @@ pub fn after_saving_word() {
 /// Saves and publishes what an initialiser has written under this lock, or leaves that to the section around it. No section of the
 /// program's guards the memory that is `exempt`.
 ///
-/// It is left for good if it has stored over that section's bytes, unless a later job may resume this one: that would run it again
-/// over what inner sections have saved. There a rank's is left to an [heir](RANKS_HEIR), unless a section is cut already.
-/// Otherwise a rank's is saved at once, since not all of a rank's waits are seen.
+/// It is left for good if it has stored over that section's bytes., unless a later job may resume this one: that would run it again
+/// over what inner sections have saved. Otherwise a rank's is saved at once, since not all of a rank's waits are seen.
 pub fn end_initialiser(lock: LockId, exempt: &[Range<usize>]) {
     let must_cut = || runtime::welcome().run != 0 && section_around(Some(lock)).is_some();
     if runtime::inspect(move |worker| worker.builds_on_outer(lock)) && !must_cut() {
@@ -189,19 +167,8 @@ pub fn end_initialiser(lock: LockId, exempt: &[Range<usize>]) {
             DELAYS.store(0, Relaxed);
             HAS_HEIR.set(true);
         }
-        Some(section) if can_be_ranks_heir(section) => {
-            call(Call::LeaveToOuter(lock));
-            RANKS_HEIR.set(Some(section));
-        }
         section => section.map(Call::Cut).into_iter().chain([Call::PublishSection(lock)]).for_each(call),
     }
-}
-
-fn can_be_ranks_heir(section: LockId) -> bool {
-    !ACTIVE.get()
-        && runtime::welcome().run != 0
-        && RANKS_HEIR.get().is_none_or(|heir| heir == section)
-        && runtime::inspect(|worker| worker.cut_sections().next().is_none())
 }
 
 /// Whether the program's thread holds an initialiser's writes back, and could save them now.
