@@ -51,8 +51,9 @@ def judge(case, arguments, expected):
         log.seek(0)
         lines = log.read().decode(errors="replace").strip().splitlines() or [""]
     shown = [line[:300] for line in lines[-(1 if verdict == expected else SHOWN_LINES):]]
-    print(f"{verdict:7} {case.parent.name}/{case.name} ({time.monotonic() - began:.0f} s): " + "\n    ".join(shown), flush=True)
-    return verdict
+    report = f"{verdict:7} {case.parent.name}/{case.name} ({time.monotonic() - began:.0f} s): " + "\n    ".join(shown)
+    print(report, flush=True)
+    return verdict, report
 
 
 def main():
@@ -73,16 +74,18 @@ def main():
     if not cases:
         sys.exit("no case was chosen")
     with ThreadPoolExecutor(options.jobs) as pool:
-        verdicts = list(pool.map(lambda case: judge(case, arguments, expected), cases))
+        verdicts, reports = zip(*pool.map(lambda case: judge(case, arguments, expected), cases))
     right, shown, unclear, skipped = map(verdicts.count, (RIGHT, SHOWS, UNCLEAR, SKIPPED))
     if expected == SHOWS:
         print(f"of {len(cases)} known bugs {shown} showed, as expected; {right} did not, {unclear} could not tell, and {skipped} lacked a package")
-        failed = [case for case, verdict in zip(cases, verdicts) if verdict in (RIGHT, UNCLEAR) and not is_racy(case)]
-        for case in failed:
-            print(f"FAILED: {case.parent.name}/{case.name} is no race, and has not shown its bug")
-        return int(bool(failed))
-    print(f"{options.folder}: {right} passed, {len(cases) - right} failed")
-    return int(right != len(cases))
+        failed = [report for case, verdict, report in zip(cases, verdicts, reports) if verdict in (RIGHT, UNCLEAR) and not is_racy(case)]
+    else:
+        print(f"{options.folder}: {right} passed, {len(cases) - right} failed")
+        failed = [report for verdict, report in zip(verdicts, reports) if verdict != RIGHT]
+    # Again at the end, which may be all that is kept of a long log.
+    for report in failed:
+        print(f"FAILED, since it should be {expected!r}: {report}")
+    return int(bool(failed))
 
 
 sys.exit(main())
