@@ -7,12 +7,12 @@ const RUN: &str = "./lockclock run --count-main --on-failure restart --rerun-chi
 
 #[test]
 fn that_of_a_threads_script_on_another_node_reaches_the_handler() {
-    let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/terminated.c", &[]);
-    assert_eq!(
-        sandbox.shell(&format!("{RUN} -- ./terminated by-a-thread")).finish().success(),
-        "signal 15\n"
-    );
+    for arguments in ["by-a-thread", "by-a-thread to-that-thread"] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/terminated.c", &["-fatomic-volatile"]);
+        let outcome = sandbox.shell(&format!("{RUN} -- ./terminated {arguments}")).finish();
+        assert_eq!(outcome.success(), "signal 15\n");
+    }
 }
 
 #[test]
