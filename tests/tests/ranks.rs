@@ -241,6 +241,14 @@ fn a_rust_ranks_handler_may_use_a_private_atomic_with_all_signals_blocked() {
 }
 
 #[test]
+fn a_handler_may_touch_a_region_in_a_rust_ranks_new_thread() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/threads_handler_in_rust");
+    let finished = sandbox.run("run --nodes 2 --ranks 2 -- ./threads_handler_in_rust");
+    assert_eq!(finished.success(), "RIGHT both have ticked\n");
+}
+
+#[test]
 fn a_rank_can_run_more_initialisers_than_sixteen_bits_count() {
     let options = "--nodes 1 --run-ahead --ranks 1";
     run("once", "one_word_serves_many_initialisers 65540", options, MECHANISMS[0]).success();

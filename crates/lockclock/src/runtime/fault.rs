@@ -55,7 +55,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         return;
     }
     // SAFETY: as above.
-    if unsafe { (*info).si_code > 0 && signals::leave_programs_stack(&mut *context.cast()) } {
+    if unsafe { (*info).si_code > 0 && signals::leave_programs_stack(&mut *context.cast()).is_some() } {
         return;
     }
     // SAFETY: as above.
@@ -155,7 +155,7 @@ fn refuse_untrapped_atomic(site: usize) {
 fn pass_atomic(context: &mut ucontext_t) -> bool {
     let Some(trap) = locked::at(context) else { return false };
     if is_shared(trap.operand) && may_fault() {
-        if signals::leave_programs_stack(context) {
+        if signals::leave_programs_stack(context).is_some() {
             return true;
         }
         refuse_atomic();

@@ -7,7 +7,7 @@
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
 use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
-use super::mask::{FAULTS, SIGNALS, change_mask};
+use super::mask::{FAULTS, SIGNALS, change_mask, real_sigmask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
 use super::{alarm, exempt, overruns, pause, prologue, readiness, user_signals};
 use crate::{Heap, next};
@@ -94,9 +94,9 @@ pub fn adopt_thread() -> io::Result<()> {
     Ok(())
 }
 
-/// For a fault's handler. If it runs on an alternate stack of the program's, which may be as small as Rust's, gives the thread one
-/// of the runtime's from the handler's return on. Says whether it has: the instruction is then to fault again.
-pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
+/// For a handler. If it runs on an alternate stack of the program's, which may be as small as Rust's, gives the thread one of the
+/// runtime's, and returns that. The caller is to do its work there, or to let the instruction fault again.
+pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Stack> {
     /// The stacks that were given in this way, each with its thread. One is freed once that has ended.
     static GIVEN: Mutex<Vec<(c_int, Stack)>> = Mutex::new(Vec::new());
     let programs = context.uc_stack;
@@ -107,10 +107,10 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
         || !is_on_it(stack::pointer())
         || is_on_it(interrupted)
     {
-        return false;
+        return None;
     }
     // The kernel lets no thread change the stack that it is on, and meanwhile a signal's frame would overwrite this one.
-    // The handler's return puts the mask back.
+    // They stay blocked until the handler returns.
     change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
     let stack =
         Stack::new().unwrap_or_else(|error| fatal(format_args!("cannot map a stack for faults: {error}")));
@@ -131,7 +131,7 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> bool {
         given.extract_if(.., |it| has_ended(it.0)).for_each(|(_, stack)| unsafe { stack.free() });
         given.push((rustix::thread::gettid().as_raw_pid(), stack));
     });
-    true
+    Some(stack)
 }
 
 /// Puts the runtime in front of the handlers that the process has so far.
@@ -369,6 +369,26 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // Leaving a stack allocates. A signal that is deferred comes here again.
+    let may_leave =
+        || Heap::is_in_use() && joined() && !inside() && !holds_handlers() && !is_child_of_vfork();
+    if OWN_STACK.get() == 0 && may_leave() {
+        let mask = change_mask(libc::SIG_BLOCK, []);
+        // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
+        if let Some(stack) = leave_programs_stack(unsafe { &mut *context.cast() }) {
+            // SAFETY: the stack is new, the set is whole, and nothing unwinds out of a handler.
+            return unsafe {
+                stack.run(|| {
+                    real_sigmask()(libc::SIG_SETMASK, &mask, std::ptr::null_mut());
+                    deliver(signal, info, context);
+                })
+            };
+        }
+    }
+    deliver(signal, info, context);
+}
+
+fn deliver(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGABRT && std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOMEM) {
         ON_EXHAUSTION.get().inspect(|explain| explain());
     }
