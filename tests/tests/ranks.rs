@@ -273,6 +273,15 @@ fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
 }
 
 #[test]
+fn a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends() {
+    let case = "a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends";
+    for options in ["", "--on-failure continue", "--on-failure restart", "--consistency auto"] {
+        let options = format!("--nodes 3 --ranks 8 --link 2ms {options}");
+        assert_eq!(run("lives", case, &options, MECHANISMS[0]).success(), "ok\n".repeat(8));
+    }
+}
+
+#[test]
 fn a_second_threads_exec_survives_the_atomics_of_other_ranks() {
     passes("lives", "exec_amid_atomics", 3, 4);
 }

@@ -167,6 +167,30 @@ static void an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked(voi
     OK(pthread_rwlock_init(&books->table, NULL)), OK(pthread_rwlock_rdlock(&books->table)), OK(pthread_rwlock_unlock(&books->table));
 }
 
+static struct { _Alignas(PAGE) pthread_mutex_t mutex; int ticks; } *clocks;
+
+static void tick_on(int signal) {
+    static int ticks;
+    clocks[rank].ticks = ++ticks;
+    if (ticks < 200) ualarm(300, 0);
+}
+
+static void a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends(void) {
+    clocks = region("clocks", ranks * sizeof *clocks);
+    if (rank) {
+        signal(SIGALRM, tick_on);
+        OK(pthread_mutex_lock(&clocks[rank].mutex));
+        return tick_on(0);
+    }
+    BARRIER();
+    for (int other = 1; other < ranks; other++) {
+        while (lockclock_alive(other)) usleep(1000);
+        OK(pthread_mutex_lock(&clocks[other].mutex));
+        EQUAL(clocks[other].ticks, 0);
+        OK(pthread_mutex_unlock(&clocks[other].mutex));
+    }
+}
+
 static volatile int transfers;
 
 static void *transfer_for_ever(void *unused) {
@@ -259,4 +283,5 @@ MAIN(CASE(exec_in_a_section), CASE(exec_amid_atomics),
      CASE(an_exit_lets_another_thread_finish_a_section_that_is_saved_in_part),
      CASE(an_exit_after_part_of_a_readers_section_is_saved_keeps_writers_out),
      CASE(an_exit_saves_the_rest_of_a_section_that_has_counted), CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd), CASE(a_handler_exits_in_a_wait),
+     CASE(a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends),
      CASE(one_is_killed_in_a_section), CASE(unmapping_loses_nothing))

@@ -3,7 +3,7 @@
 use super::fatal::{at_once, fatal};
 use super::inside::inside;
 use super::state::{joined, on_private_stack, runtime, with_driver};
-use super::{barred, calls, handlers, interrupts, turns};
+use super::{barred, calls, handlers, interrupts, signals, turns};
 use crate::next;
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Barrier, Call, Question};
@@ -194,8 +194,9 @@ pub fn part(status: c_int) {
         return;
     }
     if status & 0xFF == 0 && is_worker() && ON_END.get().is_none() {
-        // The rest of a section that is discarded would count as unlocked writes.
+        // The rest of a section that is discarded would count as unlocked writes, and so would a handler's stores in it.
         turns::close();
+        signals::handle_no_more();
     }
     match (ON_END.get(), FAREWELL.get()) {
         _ if !is_worker() => {}

@@ -20,8 +20,8 @@ use std::cell::Cell;
 use std::io;
 use std::mem::{transmute, zeroed};
 use std::ptr::null;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, compiler_fence};
 use std::sync::{Mutex, OnceLock};
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
@@ -75,6 +75,7 @@ thread_local! {
     static OWN_STACK: Cell<usize> = const { Cell::new(0) };
     /// It stays set if a handler is left by `siglongjmp`.
     static IN_HANDLER: Cell<bool> = const { Cell::new(false) };
+    static HAS_ENDED: Cell<bool> = const { Cell::new(false) };
 }
 
 fn real_sigaltstack() -> unsafe extern "C" fn(*const stack_t, *mut stack_t) -> c_int {
@@ -541,6 +542,12 @@ fn is_echo(info: &siginfo_t) -> bool {
     info.si_code == libc::SI_QUEUE && unsafe { info.si_value() }.sival_ptr.addr() == ECHO
 }
 
+/// For a thread that is ending its process: any signal that it would handle from now on counts as having come too late.
+pub(super) fn handle_no_more() {
+    HAS_ENDED.set(true);
+    compiler_fence(SeqCst);
+}
+
 /// Calls the program's handler. False if it has none.
 fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> bool {
     let action = action_of(signal);
@@ -551,6 +558,10 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     } else if !has_handler(&action) {
         return false;
     }
+    let is_crash = CRASHES.contains(&signal) || FAULTS.contains(&signal);
+    if HAS_ENDED.get() && !is_crash {
+        return true;
+    }
     HANDLED.fetch_or(1 << (signal - 1), Relaxed);
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
@@ -558,7 +569,7 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
     let handler = || unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
-    let handler = || match CRASHES.contains(&signal) || FAULTS.contains(&signal) {
+    let handler = || match is_crash {
         true => handler(),
         // SAFETY: the kernel passes it, and this signal is no fault's.
         false => unsafe { prologue::around(context.cast(), handler) },
