@@ -39,3 +39,4 @@ The end-to-end suites ran twice on `ee162e17`, at a load of about 117 on 32 core
   The job is strict, so `trust/reentry.rs` and `services/stacks.rs`, which are new, are the first to read.
 - A recorded job of ranks with `--run-ahead` and `auto`, under short cuts, ended because a rank "broke the protocol". Of 32 repeats on a loaded machine, 22 ended well, 7 were judged hung and 3 stopped. Their logs were not kept.
   A node says that from `may_send`, or when a worker's backlog exceeds its posted releases by more than three.
+  [A cause of both](bugs/failures-handler_within_a_guests_lock_call.md) was found later. The program is lost, so it is not certain to be this job's.

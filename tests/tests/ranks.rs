@@ -2,6 +2,8 @@
 
 #[path = "ranks/beside_sections.rs"]
 mod beside_sections;
+#[path = "ranks/guests.rs"]
+mod guests;
 #[path = "ranks/hand_overs.rs"]
 mod hand_overs;
 #[path = "ranks/late_grants.rs"]

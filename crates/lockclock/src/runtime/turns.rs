@@ -13,7 +13,7 @@
 //! is made [in steps](wait_in_steps), and a thread that has long been at a barrier [gives the turn up](leave_to_others).
 
 use super::fatal::{fatal, warn};
-use super::inside::{deferred, holds_handlers, privately};
+use super::inside::{deferred, holding_handlers, holds_handlers, privately};
 use super::state::{runtime, with_driver};
 use super::thread_end::AtThreadEnd;
 use super::{cancellation, census};
@@ -370,15 +370,21 @@ fn once_alone<T>(me: u32, make: impl Fn() -> T, meanwhile: impl Fn() -> Option<T
 
 /// Makes a call that takes a lock or soon gives up, unless another thread is in one that may wait. If one has been put off,
 /// a thread that holds nothing must have the turn.
+///
+/// Beside other threads, no handler runs meanwhile. It could wait for the turn of one who waits for this call to end. Or it could
+/// adjourn the call, and another thread take the same lock before that asks again.
 fn enter(me: u32, lock: LockId, make: impl FnOnce() -> Outcome) -> Option<Outcome> {
     let may_enter = |it: &Holders| {
         it.waiting.iter().all(|&it| it == me)
             && (it.put_off.is_empty() || it.has(me) || TURN.load(SeqCst) == me)
     };
-    holders(|it| may_enter(it).then(|| it.entering.push(me)))?;
-    let outcome = make().inspect(|_| note_lock(me, lock));
-    holders(|it| remove(&mut it.entering, |&it| it == me));
-    Some(outcome)
+    let attempt = || {
+        holders(|it| may_enter(it).then(|| it.entering.push(me)))?;
+        let outcome = make().inspect(|_| note_lock(me, lock));
+        holders(|it| remove(&mut it.entering, |&it| it == me));
+        Some(outcome)
+    };
+    if census::may_be_several() { holding_handlers(attempt) } else { attempt() }
 }
 
 /// Tries a lock in this thread's turn, or else as a guest. It waits only for a call that another thread has to make.
