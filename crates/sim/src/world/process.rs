@@ -233,7 +233,7 @@ impl World {
     }
 
     /// The node is to read all that is on a worker's line.
-    pub(super) fn collect(&mut self, id: WorkerId) {
+    pub fn collect(&mut self, id: WorkerId) {
         for _ in 0..std::mem::take(&mut self.process(id).uncalled) {
             self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToNode(id));
         }

@@ -2,11 +2,11 @@
 //!
 //! Workers 2 and 3 are on machine 1. A packet takes 100 µs, and nothing else takes any time.
 
-use crate::story::{Story, after, write};
+use crate::story::{Story, after, read, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Refusal};
 use lockclock_protocol::job::{OnFailure, Regime};
-use lockclock_protocol::{LockId, Machine};
+use lockclock_protocol::{LockId, Machine, WorkerId};
 use lockclock_sim::program::Patience;
 use std::time::Duration;
 
@@ -37,7 +37,7 @@ fn sections_under_a_biased_lock_go_on_while_the_node_stands_still() {
 #[test]
 fn a_bias_is_revoked_without_its_worker_s_help() {
     let (mut story, lock, x) = with_a_bias();
-    story.world.pause_worker(lockclock_protocol::WorkerId(2), 5 * WHILE);
+    story.world.pause_worker(WorkerId(2), 5 * WHILE);
     let start = story.world.now();
 
     assert_eq!(story.reads(3, lock, x), 5);
@@ -83,6 +83,50 @@ pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
     story.meet_with_round(&[0, 1]);
 
     assert_eq!(story.gets(0, y), 2);
+}
+
+/// The first release waits since too many locks have run ahead. That is over by the time that another node asks for the lock.
+#[test]
+fn a_lock_that_is_wanted_as_a_posted_release_is_committed_is_not_left_held() {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| {
+        (setup.job.regime, setup.job.limits.locks_ahead) = (Regime::RunAhead, 1)
+    });
+    let [x, y, owned] = [2, 3, 4].map(|machine| story.page_at(&[machine]));
+    let (lock, other) = (story.lock_at(&[2], x), story.lock_at(&[3], y));
+    story.sets(3, owned, 1);
+    story.writes(3, other, y, 1);
+    story.settle();
+    (1..=20).for_each(|value| story.writes(2, lock, x, value));
+    story.does(2, async |t| t.just(Call::Publish).await);
+    story.does(2, async move |t| {
+        t.lock(lock).await;
+        t.set(x, 21).await
+    });
+    story.does(3, async move |t| {
+        t.lock(other).await;
+        t.set(y, 2).await
+    });
+    story.cut(1, 2);
+    story.world.pause(Machine(3), WHILE, false);
+    story.does(3, async move |t| t.unlock(other).await);
+    story.does(2, async move |t| t.unlock(lock).await);
+    story.world.collect(WorkerId(2));
+    story.world.run_for(2 * WHILE);
+    story.does(2, async move |t| {
+        t.lock(lock).await;
+        t.set(x, 22).await
+    });
+    // The node gives a page up, which freezes the bias. So its word will not count the next release.
+    story.writes(3, other, owned, 2);
+    story.world.collect(WorkerId(3));
+    story.settle();
+    let unlock = story.blocks(2, async move |t| t.unlock(lock).await);
+    let reader = story.blocks(4, async move |t| read(&t, lock, x).await);
+    story.world.mend();
+
+    story.finishes(unlock);
+    assert_eq!(story.finishes(reader), 22);
+    assert_eq!(story.reads(2, lock, x), 22);
 }
 
 #[test]

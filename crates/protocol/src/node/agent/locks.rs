@@ -160,10 +160,14 @@ impl Agent {
 
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
     pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
-        let Release { lock, keep, .. } = release;
+        let Release { lock, keep, is_posted, joined, .. } = release;
         let unread = self.ordering.shows_only_here(worker).then(|| release.changes.pages().collect());
         let clock = self.locks.commit(worker, release, &mut merge_into(&mut self.pages), cx);
         unread.inspect(|pages| self.ordering.put_off(lock, clock, pages));
+        // A bias that ended before this count would take the section for still open.
+        if is_posted {
+            self.locks.count_posted(worker, 1 + joined, cx);
+        }
         if !keep {
             self.advance_lock(lock, cx);
         }

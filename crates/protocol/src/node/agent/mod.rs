@@ -261,10 +261,9 @@ impl Agent {
             Task::Overwrite(page, ref bytes) if self.pages.overwrite(worker, page, bytes, cx) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::Release(release @ Release { is_posted: true, joined, .. }, _) => {
+            Task::Release(release @ Release { is_posted: true, .. }, _) => {
                 let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
                 self.pages.accounts.press(worker);
-                self.locks.count_posted(worker, 1 + joined, cx);
                 return Continue(task);
             }
             Task::SavePosted(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
