@@ -7,6 +7,7 @@
 mod barriers;
 pub(crate) mod format_11;
 mod roster;
+mod shortage;
 
 pub use roster::Roster;
 
@@ -288,16 +289,9 @@ impl Registry {
             Ask::GiveUp(barrier) => self.give_up_on(*barrier, job),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending::failed(reason.clone())),
-            Ask::OutOfMemory(NodeId(node), capacity) => {
+            Ask::OutOfMemory(node, capacity) => {
                 let bytes = self.dealt.saturating_add(self.heap);
-                let reason = format!(
-                    "node {node}'s machine is out of memory. The program has allocated {:.1} GB so far, which would fill {} such \
-                     machines, and the job has {}",
-                    bytes as f64 / 1e9,
-                    bytes.div_ceil(capacity.get()),
-                    job.machines
-                );
-                self.end(Ending::failed(reason));
+                self.end(Ending::failed(shortage::reason(*node, bytes, *capacity, job.machines)));
             }
         }
     }
