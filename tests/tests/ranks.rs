@@ -117,6 +117,7 @@ cases! {
         a_thread_sees_a_flag_while_the_first_waits on 2, 2;
         a_handler_sees_a_flag_and_may_jump_out_of_a_wait on 2, 2;
         threads_are_still_cancelled on 2, 2;
+        threads_are_cancelled_while_another_fails_to_exec on 2, 2;
         a_program_that_replaces_a_rank_is_not_killed on 2, 2;
         the_last_thread_ends_the_rank on 2, 2;
         signals_and_children_are_still_the_programs on 2, 2;

@@ -266,6 +266,42 @@ static void threads_are_still_cancelled(void) {
     pthread_cleanup_pop(0);
 }
 
+static void *look_for_a_program(void *is_over) {
+    while (!*(_Atomic int *)is_over) execlp("missing", "missing", NULL);
+    return NULL;
+}
+
+static void *cancel_itself(void *unused) {
+    OK(pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, NULL));
+    OK(pthread_cancel(pthread_self()));
+    return unused;
+}
+
+/* With so long a path, the one thread is nearly always within an `exec`. */
+static void cancel_beside_execs(void) {
+    static char path[9001];
+    _Atomic int is_over = 0;
+    pthread_t looker, thread;
+    for (size_t at = 0; at + 3 < sizeof path; at += 3) memcpy(path + at, "/n:", 3);
+    OK(setenv("PATH", path, 1));
+    /* The first cancellation installs a handler, and so is never ignored. */
+    cancel_another();
+    OK(pthread_create(&looker, NULL, look_for_a_program, &is_over));
+    for (int turn = 0; turn < 10; turn++) {
+        void *result;
+        OK(pthread_create(&thread, NULL, turn == 5 ? cancel_itself : idle, NULL));
+        usleep(MILLISECONDS * 1000);
+        if (turn != 5) OK(pthread_cancel(thread));
+        OK(pthread_join(thread, &result));
+        CHECK(result == PTHREAD_CANCELED);
+    }
+    is_over = 1;
+    OK(pthread_join(looker, NULL));
+    await_count();
+}
+
+static void threads_are_cancelled_while_another_fails_to_exec(void) { beside_atomics(cancel_beside_execs); }
+
 static void *outlive_first(void *unused) {
     OK(pthread_join(first, NULL));
     puts("ok");
@@ -318,7 +354,7 @@ static void a_program_that_replaces_a_rank_is_not_killed(void) {
     fclose(fopen("counted", "w"));
 }
 
-MAIN(CASE(a_program_that_replaces_a_rank_is_not_killed),
+MAIN(CASE(a_program_that_replaces_a_rank_is_not_killed), CASE(threads_are_cancelled_while_another_fails_to_exec),
      CASE(news_still_comes_after_handlers_have_jumped), CASE(news_comes_while_the_first_thread_waits_for_a_rank),
      CASE(a_second_thread_sees_no_flag_before_its_data),
      CASE(calls_stay_whole), CASE(calls_stay_whole_beside_a_thread), CASE(a_thread_sees_a_flag_while_the_first_waits),

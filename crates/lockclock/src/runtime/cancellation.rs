@@ -26,7 +26,7 @@ fn waiting<T>(work: impl FnOnce(&mut BTreeMap<pthread_t, bool>) -> T) -> T {
 }
 
 /// Runs `work` where libc acts on no cancellation, and tells it whether libc otherwise would.
-pub(super) fn put_off<T>(work: impl FnOnce(bool) -> T) -> T {
+pub fn put_off<T>(work: impl FnOnce(bool) -> T) -> T {
     let mut state = DISABLED;
     pthread_setcancelstate(DISABLED, &mut state);
     let result = work(state == ENABLED);

@@ -5,7 +5,7 @@
 
 use super::execute::Registers;
 use super::word::Word;
-use super::{sites, unrecorded};
+use super::{execs, sites, unrecorded};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, cuts, layout, signals, stop};
@@ -85,40 +85,15 @@ pub fn restart() {
 fn listen() {
     IS_LISTENER.set(true);
     take_signal();
-    runtime::interrupts::on_exec(ignore_interrupts);
+    runtime::interrupts::on_exec(execs::ignore_interrupts);
     // A sheltered call has the signal blocked, but any handler reopens that.
     runtime::handlers::begin(|| {});
     runtime::interrupts::accept(refresh);
 }
 
-/// Has `exec` replace the program, or fail. An interrupt would kill the new one, which has no handler for it.
-pub fn ignoring_interrupts<T>(exec: impl FnOnce() -> T) -> T {
-    ignore_interrupts(true);
-    let failure = exec();
-    ignore_interrupts(false);
-    failure
-}
-
-/// Begins or ends that, for one of any number of calls that are under way.
-fn ignore_interrupts(begins: bool) {
-    /// Their number, and the handler and whether there was a stand-in before the first.
-    static CALLS: ProcessWide<(u32, usize, bool)> = ProcessWide::new((0, libc::SIG_IGN, false));
-    let change = |(count, handler, had_stand_in): &mut (u32, usize, bool)| {
-        let mut swap =
-            || actions::change_action(INTERRUPT_SIGNAL, |it| std::mem::swap(&mut it.handler, handler));
-        *count = if begins { *count + 1 } else { *count - 1 };
-        if begins && *count == 1 {
-            runtime::interrupts::set_ignored(true);
-            swap();
-            *had_stand_in = runtime::interrupts::set_stand_in(false);
-        } else if *count == 0 {
-            runtime::interrupts::set_stand_in(*had_stand_in);
-            swap();
-            runtime::interrupts::signal_again();
-            runtime::interrupts::set_ignored(false);
-        }
-    };
-    runtime::holding_handlers(|| CALLS.with(change));
+/// Has `cancel` cancel a thread at a time when its signal is not ignored.
+pub fn between_execs(cancel: impl FnOnce() -> c_int) -> c_int {
+    if IS_LISTENING.get() && runtime::joined() { execs::between(cancel) } else { cancel() }
 }
 
 /// To be called after each `pthread_cancel`. The first installs libc's handler, which may have swallowed an interrupt since.

@@ -3,6 +3,7 @@
 //! The stand-in for `pthread_sigmask` sees neither the threads that are older than the rank's part in the job, nor those that
 //! libc starts. They are reached by the one signal that libc lets no thread block, which it uses for `setuid`.
 
+use super::thread_status::ThreadStatus;
 use crate::base::actions::{change_action, keep_signal};
 use crate::base::context::{ACTIVE, Flag, in_program, is_rank};
 use crate::base::signals::own_process;
@@ -33,24 +34,20 @@ pub fn in_all_threads() {
     }
     HAS_TRAPS.set(true);
     runtime::privately(|| {
-        // Without `/proc` the threads cannot be found.
-        let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        threads.filter_map(|thread| number_if_blocking(&thread.path())).for_each(|thread| ask(thread, 0));
+        ThreadStatus::folders().filter_map(|it| number_if_blocking(&it)).for_each(|thread| ask(thread, 0));
     });
 }
 
 /// A thread's number in its own namespace, unless it is known not to block faults, or has ended.
 fn number_if_blocking(thread: &Path) -> Option<usize> {
-    let status = std::fs::read(thread.join("status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().last());
-    let blocked = u64::from_str_radix(field("SigBlk:")?, 16).ok()?;
+    let status = ThreadStatus::of(thread)?;
+    let blocked = status.signals("SigBlk:")?;
     // In `sigwait`, what it waits for is shown as unblocked.
     let is_waiting = || match std::fs::read_to_string(thread.join("syscall")) {
         Ok(call) => call.starts_with(&format!("{} ", libc::SYS_rt_sigtimedwait)),
         Err(_) => true,
     };
-    (blocked & FAULTS != 0 || is_waiting()).then(|| field("NSpid:").or(field("Pid:"))?.parse().ok())?
+    (blocked & FAULTS != 0 || is_waiting()).then(|| status.number())?
 }
 
 /// Has a thread unblock faults, and these signals too.

@@ -8,7 +8,8 @@
 
 use super::masks::mask_of;
 use super::stubs;
-use crate::atomics::ranks::{self, is_listener};
+use crate::atomics::execs;
+use crate::atomics::ranks::is_listener;
 use crate::base::actions::{Action, action_of, change_action};
 use crate::base::context::{Flag, is_rank};
 use crate::base::signal_set::{SIGNALS, Signals};
@@ -61,7 +62,7 @@ fn emulate(call: SystemCall, context: &mut ucontext_t) -> Emulated {
             None
         }
         SYS_rt_sigprocmask => change_mask(call, mask_of(context)),
-        SYS_execve | SYS_execveat => Some(ranks::ignoring_interrupts(|| call.make_raw())),
+        SYS_execve | SYS_execveat => Some(execs::ignoring_interrupts(|| call.make_raw())),
         SYS_rt_sigaction => set_action(call),
         SYS_clone | SYS_clone3 if call.arguments[0] != 0 && call.clone_flags()? & CLONE_THREAD != 0 => {
             shelter::before_thread();

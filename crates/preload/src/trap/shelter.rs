@@ -143,12 +143,14 @@ pub fn reopened(mask: Signals, call: SystemCall) -> Signals {
 /// Has `cancel` do a `pthread_cancel` in a process that is no thread's.
 pub fn cancelling(thread: pthread_t, cancel: impl FnOnce() -> c_int) -> c_int {
     let is_sheltered = thread as usize == THREAD.load(SeqCst) && runtime::joined();
-    IS_CANCELLED.fetch_or(is_sheltered, SeqCst);
-    let error = cancel();
-    atomics::ranks::after_cancelling();
-    if is_sheltered {
-        let id = if is_rank() { signals::programs_thread() } else { THREAD_ID.load(SeqCst) };
-        runtime::privately(|| atomics::unblocking::ask(id as usize, INTERRUPTS.0 as u32));
-    }
-    error
+    atomics::ranks::between_execs(|| {
+        IS_CANCELLED.fetch_or(is_sheltered, SeqCst);
+        let error = cancel();
+        atomics::ranks::after_cancelling();
+        if is_sheltered {
+            let id = if is_rank() { signals::programs_thread() } else { THREAD_ID.load(SeqCst) };
+            runtime::privately(|| atomics::unblocking::ask(id as usize, INTERRUPTS.0 as u32));
+        }
+        error
+    })
 }
