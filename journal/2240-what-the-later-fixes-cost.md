@@ -36,6 +36,6 @@ The end-to-end suites ran twice on `ee162e17`, at a load of about 117 on 32 core
 ## Two failures that have no cause yet
 
 - `the_constructs_work_in_fortran` hung once in its plain build, on four nodes, with every worker asleep and nothing printed. The same executable then ended well in 2,426 runs.
-  The job is strict, so `trust/reentry.rs` and `services/stacks.rs`, which are new, are the first to read.
+  The job is strict, so `trust/reentry.rs` and `services/stacks.rs`, which are new, are the first to read. [The cause](bugs/openmp-new_thread_of_a_strict_job_waited_for_itself.md) was later found elsewhere.
 - A recorded job of ranks with `--run-ahead` and `auto`, under short cuts, ended because a rank "broke the protocol". Of 32 repeats on a loaded machine, 22 ended well, 7 were judged hung and 3 stopped. Their logs were not kept.
   A node says that from `may_send`, or when a worker's backlog exceeds its posted releases by more than three.

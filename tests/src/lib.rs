@@ -8,6 +8,7 @@
 //! let stdout = sandbox.run("run --nodes 3 --ranks 6 -- ./counter 100").success();
 //! ```
 
+mod hangs;
 mod process;
 mod sandbox;
 

@@ -115,8 +115,13 @@ impl Running {
         match outcome {
             Some(Some(found)) => found,
             Some(None) => panic!("the process ended before {what}"),
-            None => panic!("waited in vain for {what}"),
+            None => self.give_up(&format!("waited in vain for {what}")),
         }
+    }
+
+    #[track_caller]
+    fn give_up(&self, complaint: &str) -> ! {
+        panic!("{complaint}\n{}", crate::hangs::explain(self.pid()))
     }
 
     /// Waits until it has printed `text`.
@@ -129,7 +134,8 @@ impl Running {
     #[track_caller]
     pub fn finish(mut self) -> Finished {
         let status = poll(|| self.child.try_wait().unwrap().filter(|_| self.has_closed_output()));
-        let (status, stdout, stderr) = (status.expect("the process hangs"), self.stdout(), self.stderr());
+        let Some(status) = status else { self.give_up("the process hangs") };
+        let (stdout, stderr) = (self.stdout(), self.stderr());
         // Each plain build's job says this, so it is no remark on the program.
         let is_expected = |line: &str| crate::builds_are_plain() && line.contains("so the job is strict");
         let stderr = stderr.split_inclusive('\n').filter(|line| !is_expected(line)).collect();

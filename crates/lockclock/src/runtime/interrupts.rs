@@ -114,7 +114,8 @@ pub fn handle() {
 /// Has `give_way` run after each of those signals, since a reminder that a page is wanted comes in the same way. It is told whether the
 /// thread is standing still, and must then cede.
 pub(super) fn on_reminder(give_way: fn(bool)) {
-    ON_REMINDER.get_or_init(|| give_way);
+    // An interrupt may call this too, and would wait for ever for a cell that its own thread is filling.
+    privately(|| ON_REMINDER.get_or_init(|| give_way));
 }
 
 /// Serves an interrupt that nobody has sent, now or as the thread leaves the runtime.
@@ -242,4 +243,49 @@ fn serve_one() {
     });
     IS_SERVING.set(false);
     compiler_fence(SeqCst);
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use super::*;
+    use std::arch::asm;
+    use std::sync::atomic::AtomicI32;
+
+    /// How long a child may take before it counts as hung.
+    const HANG_SECONDS: u32 = 120;
+
+    static STEPS_LEFT: AtomicI32 = AtomicI32::new(0);
+
+    extern "C" fn after_instruction(_: i32) {
+        if STEPS_LEFT.fetch_sub(1, SeqCst) == 0 && !pause::is_at_work() {
+            on_reminder(drop);
+        }
+    }
+
+    /// Has a child do that after so many instructions of the same call. False if that has fewer.
+    fn interrupt_after(steps: i32) -> bool {
+        let mut status = 0;
+        // SAFETY: the child takes no lock that another thread could hold, and changes no flag but the one that traps each instruction.
+        unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                STEPS_LEFT.store(steps, SeqCst);
+                libc::alarm(HANG_SECONDS);
+                asm!("pushfq", "bts qword ptr [rsp], 8", "popfq");
+                on_reminder(drop);
+                asm!("pushfq", "btr qword ptr [rsp], 8", "popfq");
+                libc::syscall(libc::SYS_exit_group, i32::from(STEPS_LEFT.load(SeqCst) >= 0));
+            }
+            assert!(child > 0 && libc::waitpid(child, &mut status, 0) == child);
+        }
+        assert!(libc::WIFEXITED(status), "signal {status} ended a child that was interrupted after {steps}");
+        status == 0
+    }
+
+    #[test]
+    fn an_interrupt_may_begin_to_order_stores_while_its_thread_does() {
+        // SAFETY: no other test takes that signal.
+        unsafe { libc::signal(libc::SIGTRAP, (after_instruction as *const ()).addr()) };
+        assert!((0..).take_while(|&steps| interrupt_after(steps)).count() > 10);
+    }
 }

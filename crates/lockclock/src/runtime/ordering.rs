@@ -68,9 +68,11 @@ pub fn begin() {
         HAS_EARLIER.store(true, Relaxed);
         interrupts::on_reminder(|must| if must { show_at_all_costs() } else { give_way() });
         let begin = |driver: &mut Driver| {
-            HAS_BEGUN.store(true, Relaxed);
-            driver.expect_order();
-            driver.keep_stores_private();
+            // An interrupt may have done so meanwhile.
+            if !HAS_BEGUN.swap(true, Relaxed) {
+                driver.expect_order();
+                driver.keep_stores_private();
+            }
         };
         on_private_stack(|| with_driver(begin));
     }
