@@ -102,7 +102,7 @@ mod tests {
         let sandbox = Sandbox::new();
         let source = r#"int main() { write(1, "up", 2); pause(); }"#;
         sandbox.shell(&format!("echo '{source}' | cc -include unistd.h -xc - -o sleeper")).finish().success();
-        let job = sandbox.start("run --nodes 1 -- ./sleeper");
+        let job = sandbox.start("run --nodes 2 -- ./sleeper");
         job.await_output("up");
         let states = String::from_iter(family(job.pid()).into_iter().map(state));
         assert!(states.contains("  sleeper: State: "), "{states}");
