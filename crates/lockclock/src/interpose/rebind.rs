@@ -66,6 +66,21 @@ pub fn install(choose: impl FnOnce() -> StandIns) {
     catch_up();
 }
 
+/// Has only the file whose code lies at `address` call `ours` in place of another file's function.
+pub(crate) fn in_file_at(address: usize, name: &'static CStr, ours: usize) {
+    privately(|| {
+        each_file(&mut |file| {
+            let is_it = segments(file, libc::PT_LOAD, 0).any(|it| it.contains(&address));
+            if is_it {
+                let _alone = REBOUND.lock().expect("never poisoned");
+                // SAFETY: the caller has the address of some of its code, so it has been relocated.
+                unsafe { rebind(file, &[(name, StandIn { real: 0, ours })].into()) };
+            }
+            !is_it
+        })
+    });
+}
+
 /// Has `see_to` run whenever `dlsym` finds that files have been loaded. To be called before [`install`].
 pub fn on_new_files(see_to: fn()) {
     ON_NEW_FILES.get_or_init(|| see_to);
