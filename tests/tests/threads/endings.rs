@@ -601,6 +601,15 @@ fn a_large_range_that_has_just_been_unmapped_has_no_block_of_mallocs() {
     ["", "--on-failure continue"].iter().for_each(|options| program.agrees(options, &["sizes"]));
 }
 
+#[test]
+fn one_that_malloc_has_dealt_again_stops_the_job_unless_the_block_is_meant() {
+    let program = Program::new("mapped_over_block.c");
+    assert_eq!(program.compare("", "block").success(), "0\n");
+    let job = program.run("", "range");
+    assert_eq!(job.status.code(), Some(70), "{job:?}");
+    assert!(job.stderr.contains("MAP_FIXED"), "{job:?}");
+}
+
 /// `RANDOM_FILES=FIRST,COUNT` chooses other seeds.
 #[test]
 fn random_calls_on_files_have_their_native_results_at_every_ending() {

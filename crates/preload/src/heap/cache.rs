@@ -71,6 +71,8 @@ pub struct Cache {
     large: Large,
     /// The blocks in stock that were mappings. Only a mapping is given one, since the program may map its range again.
     unmapped: BTreeSet<usize>,
+    /// All that have ever been, and that `malloc` may have dealt since all the same.
+    once_mapped: BTreeSet<usize>,
 }
 
 /// What a block that is handed out holds.
@@ -229,6 +231,13 @@ impl Cache {
         if Class::at(block).is_some_and(|class| is_at_risk(class) && class.size() <= MAX_SPARED_BYTES) {
             self.unmapped.insert(block);
         }
+        if super::may_be_mallocs(block) {
+            self.once_mapped.insert(block);
+        }
+    }
+
+    pub fn was_once_mapped(&self, block: usize) -> bool {
+        self.once_mapped.contains(&block)
     }
 
     /// Takes any heap block.

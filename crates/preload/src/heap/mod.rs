@@ -123,6 +123,12 @@ pub fn free_mapping(block: usize) {
     free(block);
 }
 
+/// Whether this thread has ever unmapped the block that holds an address of the heap. No mapping has its block's first page.
+pub fn was_once_mapped(address: usize) -> bool {
+    let block = block_around(address).filter(|block| address >= block.start + PAGE_SIZE);
+    block.is_some_and(|block| CACHE.with(|cache| cache.was_once_mapped(block.start)))
+}
+
 /// The block that holds an address of the heap.
 pub fn block_around(address: usize) -> Option<Range<usize>> {
     let Some(class) = Class::at(address) else {

@@ -13,6 +13,7 @@ use crate::base::interposers::interposers;
 use crate::base::program::program;
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::{image, layout, stop};
+use crate::heap;
 use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::Opened;
@@ -126,7 +127,16 @@ fn replace(
     } else {
         match Block::around(range.start).or_else(|| Block::make_again(range.start, zeroes)) {
             Some(block) if clamp(&range, &block.range()) == range => block.patch(&range, may_replace),
-            None if layout::is_heap(range.start) && !Block::was_around(range.start) => may_replace,
+            None if layout::is_heap(range.start) && !Block::was_around(range.start) => {
+                if may_replace && heap::was_once_mapped(range.start) {
+                    stop(format_args!(
+                        "used MAP_FIXED at {:#x}, which it had unmapped, and where malloc may have put a block since; keep such \
+                         a range mapped",
+                        range.start
+                    ));
+                }
+                may_replace
+            }
             _ => refuse(),
         }
     };
