@@ -326,6 +326,19 @@ fn the_runtime_calls_none_of_the_programs_functions_that_have_libcs_names() {
 }
 
 #[test]
+fn nor_does_it_call_a_librarys_namesakes_or_take_their_calls() {
+    let sandbox = Sandbox::new();
+    let library = sandbox.compile("tests/programs/threads/namesakes_library.c", &["-shared", "-fPIC"]);
+    let flags = [library.to_str().unwrap()];
+    for flags in [&flags[..], &[flags[0], "-no-pie", "-fno-pie", "-Wl,-z,now"]] {
+        let program = Program::with_flags("namesakes_user.c", flags);
+        for options in ["", "--on-failure restart"] {
+            assert_eq!(program.compare(options, "").success(), "3006003 1.5\n");
+        }
+    }
+}
+
+#[test]
 fn every_thread_complains_and_logs_under_the_programs_name() {
     for flags in [&[][..], &["-D_FORTIFY_SOURCE=2", "-fPIC"]] {
         let program = Program::with_flags("libcs_globals.c", flags);

@@ -20,7 +20,9 @@ pub use stage::{Stage, Use};
 
 use libc::{c_int, c_void};
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::CStr;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicIsize, AtomicPtr, Ordering::Relaxed};
 
 thread_local! {
@@ -84,6 +86,9 @@ macro_rules! staged {
     };
 }
 
+/// Where libc has the functions whose names one of the program's libraries uses for something else.
+pub static BEYOND_NAMESAKES: OnceLock<BTreeMap<&CStr, usize>> = OnceLock::new();
+
 /// The definition of a symbol that comes after ours, looked up once.
 pub struct Next {
     name: &'static CStr,
@@ -121,6 +126,9 @@ impl Next {
 
     #[cold]
     fn look_up(&self) -> *mut c_void {
+        if let Some(&address) = BEYOND_NAMESAKES.get().and_then(|all| all.get(self.name)) {
+            return address as *mut c_void;
+        }
         // SAFETY: both names are C strings.
         let address = unsafe {
             // Before glibc 2.36, `dlsym` finds the condition variables and the timers of 2002.

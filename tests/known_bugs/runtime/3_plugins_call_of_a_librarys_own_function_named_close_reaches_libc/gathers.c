@@ -1,0 +1,3 @@
+static int closed;
+
+int NAME(int gather) { return ++closed; }
