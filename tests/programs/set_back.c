@@ -166,6 +166,26 @@ static void hard_link(void) {
     be_killed();
 }
 
+static void cut_twin(void) {
+    FILE *old = fopen("data", "r");
+    for (int byte; (byte = getc(old)) != EOF;) putchar(byte);
+    add("data", "more\n");
+    CHECK(truncate("snapshot", 4) == 0);
+    be_killed();
+}
+
+// A child adds one to the first byte of `stack.part`, or only reads that.
+static void lend_renamed(const char *command) {
+    CHECK(rename("stack.part", "stack") == 0 && system(command) == 0);
+    be_killed();
+    printf("%c\n", getc(fopen("stack", "r")));
+    CHECK(unlink("stack") == 0);
+}
+
+static void renamed_and_changed(void) { lend_renamed("echo $(($(head -c1 stack) + 1)) 1<> stack"); }
+
+static void renamed_and_read(void) { lend_renamed("head -c1 stack > /dev/null; chmod 600 stack"); }
+
 // `old/result` exists.
 static void symbolic_link(void) {
     CHECK(mkdir("best", 0777) == 0);
@@ -896,6 +916,9 @@ int main(int count, char **arguments) {
     SCENE(inherited);
     SCENE(inherited_and_saved);
     SCENE(hard_link);
+    SCENE(cut_twin);
+    SCENE(renamed_and_changed);
+    SCENE(renamed_and_read);
     SCENE(symbolic_link);
     SCENE(input);
     SCENE(reopened);

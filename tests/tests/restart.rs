@@ -140,6 +140,28 @@ fn checkpoints_go_on_after_a_rank_has_exited_at_the_barrier() {
 }
 
 #[test]
+fn checkpoints_wait_only_until_the_arrival_of_a_rank_that_has_exited_is_used() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/ranks/deserter.c");
+    let name = sandbox.job_name();
+    let job = sandbox.start(&format!("run --ranks 2 --name {name} {RESTART} {CHECKPOINTS} -- ./deserter"));
+    let go_back = |status: Value| {
+        signal(status["nodes"][0]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+        await_status(&sandbox, "a restart", |it| {
+            it["restarts"].as_u64() > status["restart"]["restarts"].as_u64()
+        })
+    };
+    job.eventually("a warning", || job.stderr().contains("a barrier that is still in use").then_some(()));
+    go_back(await_status(&sandbox, "a status", |_| true));
+    fs::write(sandbox.path("pass"), "").unwrap();
+    job.eventually("the barrier", || job.stderr().contains("at finish").then_some(()));
+    let taken = await_status(&sandbox, "a status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
+    go_back(await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(taken + 2)));
+    fs::write(sandbox.path("finish"), "").unwrap();
+    assert_eq!(job.finish().success(), "7\n");
+}
+
+#[test]
 fn signals_cost_threads_no_byte_of_mains_streams() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/threads/signalled_streams.c", &[]);
@@ -739,6 +761,20 @@ fn a_change_that_the_warden_cannot_see_is_not_made_twice() {
     is_stopped(NO_CHECKPOINTS, ":", "deep_folder", "cannot be reached by its full name");
     let first_name_gone = "add_to_inherited 3>> log < $(ln log other; rm log; echo /dev/null)";
     is_stopped(NO_CHECKPOINTS, ":", first_name_gone, "cannot be reached by its full name");
+}
+
+#[test]
+fn a_file_that_was_cut_under_its_other_name_is_put_back() {
+    ends_as_natively(NO_CHECKPOINTS, "seq 99999 > data; ln data snapshot", "cut_twin");
+}
+
+#[test]
+fn a_childs_change_to_a_large_renamed_file_is_not_made_twice() {
+    // Within the clocks' margin, the file would pass for one that the child has made.
+    let setup = "echo 0 > stack.part; truncate -s 800M stack.part; sleep 0.1";
+    let options = format!("{NO_CHECKPOINTS} --rerun-children");
+    is_stopped(&options, setup, "renamed_and_changed", "another program has written to");
+    ends_as_natively(&options, setup, "renamed_and_read");
 }
 
 #[test]

@@ -6,6 +6,8 @@ mod childrens_inputs;
 mod file_locks;
 #[path = "revival/given_id.rs"]
 mod given_id;
+#[path = "revival/inherited_offsets.rs"]
+mod inherited_offsets;
 #[path = "revival/large_files.rs"]
 mod large_files;
 #[path = "revival/looks.rs"]

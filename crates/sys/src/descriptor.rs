@@ -1,9 +1,10 @@
 //! The runtime's own file descriptors, in a process that belongs to someone else.
 
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd, retry_on_intr};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::Uid;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -67,6 +68,16 @@ pub fn send_file(socket: BorrowedFd, file: BorrowedFd) -> io::Result<()> {
     control.push(SendAncillaryMessage::ScmRights(&files));
     retry_on_intr(|| sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL))?;
     Ok(())
+}
+
+/// Takes some bytes, and the descriptor that came with them. It allocates nothing, and calls nothing of libc's.
+pub fn receive_file(socket: impl AsFd, bytes: &mut [u8]) -> Option<OwnedFd> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    retry_on_intr(|| recvmsg(&socket, &mut [IoSliceMut::new(bytes)], &mut control, RecvFlags::CMSG_CLOEXEC))
+        .ok()?;
+    let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else { return None };
+    files.next()
 }
 
 /// Has the kernel keep so many bytes for the readers of standard output and error, as far as those are pipes and it allows that.

@@ -151,6 +151,17 @@ pub enum FromWorker {
     /// It is about to go on from its offset in the file that this command had given it under that number, and which it has since
     /// opened for itself. Answered by a lease.
     Parted(String, RawFd),
+    /// Answered by [`ToWorker::Offsets`].
+    AskOffsets,
+    /// `main` has been brought back with this inherited file, whose descriptor follows. Answered by [`ToWorker::Go`].
+    Inherited {
+        /// The number under which the job was given it.
+        number: RawFd,
+        /// Whether the job has used it.
+        is_used: bool,
+        /// Whether it has one offset with this machine's command.
+        is_shared: bool,
+    },
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.
@@ -217,6 +228,8 @@ pub enum ToWorker {
     Inodes(BTreeMap<(u64, u64), u64>),
     /// If any worker has read that descriptor of an earlier command, whether that came to its end.
     DrawnBefore(Option<bool>),
+    /// Whether the undo log has had every move that the job has made in its command's files since the checkpoint.
+    Offsets(bool),
     /// How far it had got ready for each of the users' signals, before the job went back, and until when [`since_boot`] they wait for that.
     Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()], Duration),
     /// Whether it has descended from the program, if that is known.

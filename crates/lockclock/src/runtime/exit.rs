@@ -6,7 +6,7 @@ use super::state::{joined, on_private_stack, runtime, with_driver};
 use super::{barred, calls, handlers, interrupts, turns};
 use crate::next;
 use libc::{c_int, c_void};
-use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::worker::Stance;
 use lockclock_sys::futex::Deadline;
@@ -30,7 +30,7 @@ thread_local! {
 /// Has `farewell` called with the exit status when a rank exits, instead of leaving.
 ///
 /// By then the program's own exit handlers and destructors have run, and its output is flushed. A rank that exits at a barrier
-/// cannot leave, and calls `end_pauses`. It then calls `sign_off`, unless a checkpoint without it would lack its arrival or a lock of its.
+/// cannot leave, and calls `end_pauses`. It then calls `sign_off`, unless a checkpoint without it would lack a lock of its.
 pub fn at_exit(farewell: fn(i32), end_pauses: fn(), sign_off: fn()) {
     AT_BARRIER.get_or_init(|| [end_pauses, sign_off]);
     FAREWELL.get_or_init(|| farewell);
@@ -160,14 +160,8 @@ pub(crate) fn before_exec() {
 /// A barrier cannot be left, but has handed in all earlier writes. Those of a handler since then would be lost, unless it may make a call.
 fn part_at_barrier() {
     AT_BARRIER.get().inspect(|[end_pauses, _]| end_pauses());
-    let leaves_no_trace = with_driver(|driver| {
-        let worker = driver.worker();
-        worker.held().next().is_none()
-            && !matches!(
-                worker.stance(),
-                Stance::Blocked { call: Call::Ask(Question::Barrier(Barrier::At { .. })), .. } | Stance::Busy
-            )
-    });
+    let may_sign_off =
+        with_driver(|it| it.worker().held().next().is_none() && it.worker().stance() != Stance::Busy);
     if handlers::may_call() && with_driver(|driver| driver.has_private_stores()) {
         handlers::pass_on();
     }
@@ -177,7 +171,7 @@ fn part_at_barrier() {
              handler set a flag, and exit after the barrier"
         ));
     }
-    AT_BARRIER.get().filter(|_| leaves_no_trace).inspect(|[_, sign_off]| sign_off());
+    AT_BARRIER.get().filter(|_| may_sign_off).inspect(|[_, sign_off]| sign_off());
     with_driver(|driver| driver.show_parting());
 }
 

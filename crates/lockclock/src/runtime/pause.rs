@@ -158,7 +158,7 @@ pub fn settle() -> Standing {
 
 /// What the worker has done, for when it leaves.
 pub fn tally() -> Tally {
-    on_private_stack(|| with_driver(|driver| driver.tally()))
+    on_private_stack(|| with_driver(|driver| driver.last_tally()))
 }
 
 /// The descriptor by which the node is woken.

@@ -9,12 +9,11 @@ use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::io::{Errno, Result, fcntl_dupfd_cloexec};
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType, accept_with, bind, connect,
-    listen, recvmsg, sendmsg, socket_with,
+    AddressFamily, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags,
+    SocketType, accept_with, bind, connect, listen, sendmsg, socket_with,
 };
 use serde::{Deserialize, Serialize};
-use std::io::{IoSlice, IoSliceMut};
+use std::io::IoSlice;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
 
@@ -126,10 +125,7 @@ impl Parcel {
 
     /// Takes the next out, under the lowest free number. It allocates nothing, and calls nothing of libc's.
     pub fn take(&self) -> Option<(OwnedFd, c_int)> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let (mut control, mut number) = (RecvAncillaryBuffer::new(&mut space), [0; size_of::<c_int>()]);
-        recvmsg(&self.0, &mut [IoSliceMut::new(&mut number)], &mut control, RecvFlags::CMSG_CLOEXEC).ok()?;
-        let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else { return None };
-        Some((files.next()?, c_int::from_ne_bytes(number)))
+        let mut number = [0; size_of::<c_int>()];
+        Some((lockclock_sys::descriptor::receive_file(&self.0, &mut number)?, c_int::from_ne_bytes(number)))
     }
 }

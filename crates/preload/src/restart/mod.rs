@@ -46,7 +46,7 @@ pub fn is_active() -> bool {
 }
 
 /// The warden kills its workers before it goes, so only a process that is about to die can find it gone.
-fn or_wait<T>(result: io::Result<T>) -> T {
+pub fn or_wait<T>(result: io::Result<T>) -> T {
     result.unwrap_or_else(|_| {
         loop {
             rustix::event::pause();

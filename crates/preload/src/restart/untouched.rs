@@ -9,7 +9,7 @@ use rustix::fs::{FileType, fstat, tell};
 use rustix::process::getpid;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 struct Untouched {
     identity: Identity,
@@ -18,13 +18,19 @@ struct Untouched {
 }
 
 static FILES: Mutex<BTreeMap<RawFd, Untouched>> = Mutex::new(BTreeMap::new());
+/// Those that have moved only while a child ran, which may as well have been the script's doing.
+static DOUBTFUL: Mutex<BTreeMap<RawFd, Identity>> = Mutex::new(BTreeMap::new());
 static ARE_ANY: Flag = Flag::new();
 
 fn with_files<R>(work: impl FnOnce(&mut BTreeMap<RawFd, Untouched>) -> R) -> R {
     let mut files = FILES.lock().expect("never poisoned");
     let result = work(&mut files);
-    ARE_ANY.set(!files.is_empty());
+    ARE_ANY.set(!files.is_empty() || !doubtful().is_empty());
     result
+}
+
+fn doubtful() -> MutexGuard<'static, BTreeMap<RawFd, Identity>> {
+    DOUBTFUL.lock().expect("never poisoned")
 }
 
 fn identity_of(file: RawFd) -> Option<Identity> {
@@ -52,6 +58,17 @@ pub fn has(number: RawFd) -> bool {
     with_files(|files| files.get(&number).is_some_and(|it| Some(it.identity) == identity_of(number)))
 }
 
+/// Notes what is open as a file that has moved only while a child ran.
+pub fn note_doubtful(number: RawFd) {
+    let file = identity_of(number).map(|identity| (number, identity));
+    with_files(|_| doubtful().extend(file));
+}
+
+/// Whether `number` is such a file.
+pub fn is_doubtful(number: RawFd) -> bool {
+    doubtful().get(&number).is_some_and(|&it| Some(it) == identity_of(number))
+}
+
 /// Whether all the descriptors under which this file was inherited are among them.
 pub fn has_all_of(file: RawFd) -> bool {
     let identity = identity_of(file);
@@ -61,10 +78,10 @@ pub fn has_all_of(file: RawFd) -> bool {
 /// To be called before the program reads, writes or seeks in any descriptor.
 pub fn note_use(file: RawFd) {
     let identity = identity_of(file);
+    let is_other = |number, its| Some(its) != identity || compare(file, getpid(), number) == Some(false);
     with_files(|files| {
-        files.retain(|&number, it| {
-            Some(it.identity) != identity || compare(file, getpid(), number) == Some(false)
-        })
+        files.retain(|&number, it| is_other(number, it.identity));
+        doubtful().retain(|&number, its| is_other(number, *its));
     });
 }
 
@@ -92,9 +109,9 @@ pub fn take_back() -> Vec<(RawFd, u64)> {
         let has_moved = |&number: &RawFd, it: &mut Untouched| {
             it.lent_at.is_some_and(|offset| tell(borrow(number)) != Ok(offset))
         };
-        let moved =
-            files.extract_if(.., has_moved).filter_map(|(number, it)| Some((number, it.lent_at?))).collect();
+        let moved = Vec::from_iter(files.extract_if(.., has_moved));
+        doubtful().extend(moved.iter().map(|(number, it)| (*number, it.identity)));
         files.values_mut().for_each(|it| it.lent_at = it.lent_at.filter(|_| has_children));
-        moved
+        moved.into_iter().filter_map(|(number, it)| Some((number, it.lent_at?))).collect()
     })
 }

@@ -5,6 +5,9 @@
 //! So if the passes that workers have noticed are a multiple of the count, then so are those that they have not, and if
 //! fewer than the count are waiting, there are none. The barrier of all has no count, since ranks leave. Nobody has been
 //! let go there if all have noticed the same passes, and one is not waiting.
+//!
+//! The arrival of a rank that has exited at a barrier still counts, and no checkpoint can hold it. Such a rank counts its pass in
+//! advance. While nobody waits there, all other passes have been noticed, so the sum is a multiple of the count only if that has come true.
 
 use super::Report;
 use crate::call::{Barrier, Call, Question};
@@ -42,6 +45,17 @@ pub fn note_pass(passes: &mut BTreeMap<BarrierName, u32>, barrier: BarrierName) 
 /// meeting that the others will never come to.
 pub fn doubles_of((address, count): BarrierName) -> BarrierName {
     (address | 1 << 63, count)
+}
+
+/// Marks the address under which ranks count their exits at a barrier.
+const DESERTED: u64 = 1 << 62;
+
+/// Counts the pass that a rank will never notice, since it exits while it waits.
+pub fn note_desertion(passes: &mut BTreeMap<BarrierName, u32>, barrier: BarrierName) {
+    if barrier != BARRIER_OF_ALL {
+        note_pass(passes, barrier);
+        note_pass(passes, (barrier.0 | DESERTED, u32::MAX));
+    }
 }
 
 /// What one machine finds, or all of them together.
@@ -93,6 +107,18 @@ impl Census {
     pub fn straggler(&self) -> Option<WorkerId> {
         let mut living = self.roster.iter().flat_map(Roster::living).map(|(worker, _)| worker);
         living.find(|worker| !self.standing.contains_key(worker))
+    }
+
+    /// Whether all stand still, and the arrival of a rank that has exited may yet be needed.
+    pub(super) fn may_lack_arrival(&self) -> bool {
+        self.uses_deserted_barrier() && self.is_complete()
+    }
+
+    fn uses_deserted_barrier(&self) -> bool {
+        let deserted = self.passes.keys().filter(|it| it.0 & DESERTED != 0);
+        let is_in_use =
+            |address| self.passes.keys().chain(self.standing.values().flatten()).any(|it| it.0 == address);
+        deserted.map(|it| it.0 & !DESERTED).any(is_in_use)
     }
 
     fn is_complete(&self) -> bool {
@@ -193,6 +219,20 @@ fn take(room: &mut u64, pages: PageSet) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unnoticed_pass_does_not_make_up_for_a_deserters_next_arrival() {
+        let (barrier, mut deserter, mut other) = ((64, 2), BTreeMap::new(), BTreeMap::new());
+        note_pass(&mut deserter, barrier);
+        note_desertion(&mut deserter, barrier);
+        for (at, is_in_use) in [(Some(barrier), true), (None, true), (None, false)] {
+            let mut census = Census::default();
+            census.add_passes(&deserter);
+            census.add_standing(WorkerId(0), at, &other);
+            assert_eq!(census.uses_deserted_barrier(), is_in_use);
+            note_pass(&mut other, barrier);
+        }
+    }
 
     #[test]
     fn a_page_is_saved_where_its_master_copy_is_whoever_wrote_it() {

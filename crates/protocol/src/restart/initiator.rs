@@ -582,7 +582,9 @@ impl<D: Driver> Initiator<'_, D> {
             self.gather().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
             let later = reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join);
-            if is_consistent(&earlier, &later) {
+            if later.may_lack_arrival() {
+                return Err(Failure::Obstacle("a rank has exited at a barrier that is still in use".into()));
+            } else if is_consistent(&earlier, &later) {
                 return Ok(later);
             }
             earlier = later;

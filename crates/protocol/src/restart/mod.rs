@@ -43,7 +43,9 @@ pub use agreement::{Agreement, Beat};
 pub use bursts::{Burst, BurstEnd, ExactWrite, Stamp};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
-pub use cut::{BarrierName, Census, Deal, Masters, Written, barrier_of, doubles_of, note_pass};
+pub use cut::{
+    BarrierName, Census, Deal, Masters, Written, barrier_of, doubles_of, note_desertion, note_pass,
+};
 pub use driver::{
     Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
 };

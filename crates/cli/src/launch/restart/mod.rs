@@ -10,6 +10,7 @@
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `beginnings` | what a worker that starts or comes back is given of its earlier runs |
+//! | `offsets` | where the program leaves the files that its command was given |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
@@ -36,6 +37,7 @@ mod lineage;
 mod logging;
 mod network;
 mod nodes;
+mod offsets;
 mod outage;
 mod output;
 mod process;

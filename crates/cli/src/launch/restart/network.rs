@@ -53,6 +53,8 @@ pub enum Message {
     /// To a machine that is missing, whose next command may be listening.
     Rewritten(Rewritten),
     SignalTaken(Taken),
+    /// To the first machine, before each beat that tells of the job's end.
+    Offsets(super::offsets::LastOffsets),
 }
 
 /// A signal that has been sent straight to the processes of some workers.

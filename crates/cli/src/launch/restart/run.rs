@@ -4,6 +4,7 @@ use super::boards::Boards;
 use super::files::arguments::ChildrensWork;
 use super::files::{Recorder, Watch};
 use super::lineage::Lineage;
+use super::offsets::Followed;
 use crate::launch::event::Event;
 use crate::launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
@@ -132,6 +133,7 @@ pub struct WorkerState {
     pub past: Past,
     pub watch: Arc<Mutex<Watch>>,
     pub lineage: Lineage,
+    pub followed: Followed,
     pub children: Arc<Mutex<ChildrensWork>>,
 }
 

@@ -8,6 +8,7 @@ mod showing;
 use super::files::stash;
 use super::folder::Folder;
 use super::network::Network;
+use super::offsets::LastOffsets;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::nodes::leftovers::Leftovers;
@@ -71,6 +72,8 @@ pub struct State {
     pub has_been_spare: bool,
     /// Why it has asked the job to go on without it, until the next incarnation.
     pub disk_error: Option<String>,
+    /// What the warden of a `main` that has moved has sent.
+    pub last_offsets: Option<LastOffsets>,
 }
 
 impl State {
@@ -122,6 +125,7 @@ impl Warden {
         let state = Mutex::new(State {
             logic,
             run: Run::default(),
+            last_offsets: None,
             leftovers: None,
             spares_leftovers: false,
             void_stashes: BTreeSet::new(),

@@ -8,7 +8,7 @@ use super::network::{Message, Network};
 use super::outage::{self, Outage, Step};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
-use super::{budget, dismissals, files, host, input, nodes};
+use super::{budget, dismissals, files, host, input, nodes, offsets};
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::leftovers::Leftovers;
@@ -88,6 +88,7 @@ pub fn run(
         if term.incarnation.place_of(warden.me).is_some() {
             shown_at_first.get_or_insert_with(shown);
             picture = host::serve(term.clone()).or(picture);
+            warden.with(offsets::let_go);
             if warden.with(|state| state.logic.agreement.ending().is_none()) {
                 nodes::note_stage(&term, crate::launch::signals::Stage::Absent);
             }
@@ -129,6 +130,7 @@ pub fn run(
         warden
             .wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
         thread::sleep(LAST_BEAT_TIME);
+        offsets::adopt(&warden);
     } else if has_left {
         anyhow::bail!(ending.reason.unwrap_or_default());
     } else if let Some(term) = warden.term() {
@@ -326,6 +328,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
             (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, &theirs) => return,
             (Message::Standing(..) | Message::Rewritten(_), _) => {}
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
+            (Message::Offsets(last), _) => warden.with(|state| state.last_offsets = Some(last)),
             (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
             (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
@@ -386,12 +389,16 @@ fn beat(warden: &Warden) {
         wait_while_disk_hangs(warden);
         let rewritten = crate::launch::record::rewritten();
         let (news, is_formed, is_silent) = warden.with(|state| {
+            let last_offsets = offsets::last(state);
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
             // A last beat tells how much output it has shown.
             let is_unwritable =
                 state.logic.run.unwritable.contains(&warden.me) && agreement.ending().is_none();
             let is_silent = std::mem::replace(&mut was_unwritable, is_unwritable) && is_unwritable;
+            if let Some((first, last)) = links.get(&0).zip(last_offsets) {
+                first.send(Message::Offsets(last));
+            }
             links.iter().filter(|_| !is_silent).for_each(|(machine, link)| {
                 link.send(Message::Beat(Box::new(agreement.beat_for(*machine, now))))
             });

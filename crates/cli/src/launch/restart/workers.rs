@@ -10,7 +10,7 @@ use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
-use super::{beginnings, inquiries};
+use super::{beginnings, inquiries, offsets};
 use crate::threads;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
@@ -159,6 +159,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
             FromWorker::Change(change) => {
+                if let Change::InheritedOffset(file, _) = change {
+                    offsets::note_use(term, id, pid, file)?;
+                }
                 if matches!(change, Change::Spawn | Change::Reaped) && term.warden.folder.is_some() {
                     let children = term.with(|state| state.run.workers.children.clone())?;
                     let note = if matches!(change, Change::Spawn) {
@@ -252,6 +255,13 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Parted(command, number) => {
                 note_parted(term, id, (command, number)).and_then(|()| grant())?
+            }
+            FromWorker::AskOffsets => {
+                let answer = ToWorker::Offsets(offsets::are_logged(term)?);
+                warden::send(socket, &encode(&answer)).map_err(|_| Over)?
+            }
+            FromWorker::Inherited { number, is_used, is_shared } => {
+                offsets::receive(term, socket, number, is_used, is_shared).and_then(|()| go())?
             }
             FromWorker::AskDrawn(number) => {
                 let now = draw(number, false);

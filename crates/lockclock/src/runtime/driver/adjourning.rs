@@ -4,6 +4,7 @@ use super::{Current, Driver, Turn, or_abort};
 use crate::runtime::census;
 use crate::runtime::inside::{BENEATH_HANDLER, thread_tag};
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::restart::BarrierName;
 use lockclock_protocol::worker::Adjourned;
 use lockclock_sys::channel::{Hints, State};
 use lockclock_sys::futex::Deadline;
@@ -23,6 +24,11 @@ pub(super) struct SetAside {
 impl Driver {
     pub fn has_set_aside(&self) -> bool {
         !self.set_aside.is_empty()
+    }
+
+    /// Those of the call in progress, and of the calls that are set aside.
+    pub(super) fn awaited_barriers(&self) -> impl Iterator<Item = BarrierName> {
+        self.current.iter().chain(self.set_aside.iter().map(|it| &it.call)).filter_map(|call| call.barrier)
     }
 
     /// The number of the call in progress.

@@ -3,7 +3,7 @@
 use super::{Driver, Turn, or_abort};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Welcome;
-use lockclock_protocol::restart::barrier_of;
+use lockclock_protocol::restart::{barrier_of, note_desertion};
 use lockclock_protocol::worker::{self, Stance};
 use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Deadline;
@@ -40,6 +40,15 @@ pub fn take_line(description: &str) -> io::Result<(Line, ImageFile, Welcome)> {
 impl Driver {
     pub fn tally(&mut self) -> Tally {
         Tally { passes: self.passes.clone(), written: self.memory.written() }
+    }
+
+    /// The same for a worker that is about to end. A rank may do so at a barrier.
+    pub fn last_tally(&mut self) -> Tally {
+        let mut tally = self.tally();
+        if crate::runtime::census::is_rank() {
+            self.awaited_barriers().for_each(|barrier| note_desertion(&mut tally.passes, barrier));
+        }
+        tally
     }
 
     pub fn bell(&self) -> RawFd {

@@ -5,7 +5,7 @@ use super::file_locks::Locks;
 use super::proofs::{KnownCopies, Proof};
 use super::removed::Removed;
 use super::spooled::Spooled;
-use super::standard_files;
+use super::{reopened, standard_files};
 use crate::base::context::{MAIN, is_rank};
 use crate::base::signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -47,8 +47,11 @@ enum Source {
         numbers: Option<Numbers>,
         /// The number under which the job's command was given it. Then it has one offset with the shell and other ranks.
         given: Option<RawFd>,
-        /// Whether it is among the [`untouched`].
+        /// The same, though it has since been [`reopened`].
+        first_given: Option<RawFd>,
+        /// Whether it is among the [`untouched`], or has moved only while a child ran.
         is_untouched: bool,
+        is_doubtful: bool,
         /// Another descriptor of the same open file, if this one is a mapping's. They have one `flock`.
         twin: Option<RawFd>,
     },
@@ -206,6 +209,10 @@ impl Descriptors {
                     },
                     twin: any_twin,
                     is_untouched: untouched::has(number),
+                    is_doubtful: untouched::is_doubtful(number),
+                    first_given: given_as(number, &status)
+                        .or(reopened::given_as(number, &status))
+                        .filter(|_| !is_mappings(number)),
                     numbers: kind
                         .is_file()
                         .then(|| aliases::shown(inodes::shown((status.st_dev, status.st_ino)))),
@@ -246,6 +253,7 @@ impl Descriptors {
         own: &mut [RawFd],
         other_command: Option<&str>,
         known: &KnownCopies,
+        are_offsets_logged: bool,
     ) -> io::Result<Vec<(OsString, [u64; 2])>> {
         inherited::note();
         let needed = self.0.iter().map(|it| it.0).collect();
@@ -297,7 +305,18 @@ impl Descriptors {
                     )));
                 }
                 Source::SameAs(other) => aside(borrow(*other))?,
-                Source::Path { path, flags, offset, proof, numbers, given, is_untouched, twin } => {
+                Source::Path {
+                    path,
+                    flags,
+                    offset,
+                    proof,
+                    numbers,
+                    given,
+                    is_untouched,
+                    is_doubtful,
+                    twin,
+                    ..
+                } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
                     let is_shared = is_rank() && !flags.contains(OFlags::APPEND);
                     let parted = other_command.zip(*given).filter(|_| is_shared);
@@ -306,7 +325,8 @@ impl Descriptors {
                     // A rank that has ended may have used it, and a new command's offset knows nothing of that.
                     let may_be_anothers =
                         known.is_resumed && has_other_ranks() && given.map(tell) == Some(Ok(0));
-                    let is_jobs = !is_mappings(*number) && (!is_untouched || may_be_anothers);
+                    let is_scripts = *is_untouched || *is_doubtful && are_offsets_logged;
+                    let is_jobs = !is_mappings(*number) && (!is_scripts || may_be_anothers);
                     let file = match (reopen(path, *flags, *offset, given, is_jobs), given) {
                         (Err(_), Some(given)) if *is_untouched => aside(given)?,
                         (outcome, _) => outcome.map_err(explain)?,
@@ -343,6 +363,8 @@ impl Descriptors {
             dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
             if let Source::Path { is_untouched: true, .. } | Source::Scripts(_) = source {
                 untouched::note(*number);
+            } else if let Source::Path { is_doubtful: true, .. } = source {
+                untouched::note_doubtful(*number);
             }
         }
         aliases::replace(&renumbered);
@@ -360,6 +382,20 @@ impl Descriptors {
             }
         }
         Ok(copies)
+    }
+
+    /// To follow [`Self::restore`]. Among several ranks, no one offset is the job's.
+    pub fn show_inherited(&self) {
+        if lockclock::runtime::welcome().worker != MAIN || has_other_ranks() {
+            return;
+        }
+        for &(number, _, ref source, _) in &self.0 {
+            if let Source::Path { first_given: Some(given), is_untouched, .. } = *source
+                && let Ok(status) = fstat(borrow(number))
+            {
+                reopened::show(number, &status, given, !is_untouched, given_as(number, &status).is_some());
+            }
+        }
     }
 }
 

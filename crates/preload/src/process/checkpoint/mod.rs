@@ -233,13 +233,16 @@ fn come_back(
         unreachable!("there is no other answer")
     };
     let known = proofs::KnownCopies { is_resumed: inherited::is_resumed_by(&command), put_back };
+    let are_offsets_logged =
+        matches!(ask(control, &encode(&FromWorker::AskOffsets)), ToWorker::Offsets(true));
     inodes::learn(control);
     let other_command = inherited::note_command(command);
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // Closing their files would drop the record locks that the descriptors are about to take.
     let viewed = views.map_or(Ok(Vec::new()), mappings::Saved::restore);
     // The first number in a line's description is no descriptor.
-    let restored = descriptors.restore(&mut numbers[1..], other_command.as_deref(), &known);
+    let restored =
+        descriptors.restore(&mut numbers[1..], other_command.as_deref(), &known, are_offsets_logged);
     let restored = restored.and_then(|copies| Ok([copies, viewed?].concat()));
     let copies =
         restored.and_then(|copies| surroundings.restore().map(|()| copies)).unwrap_or_else(|error| {
@@ -247,6 +250,7 @@ fn come_back(
         });
     *DOOR.lock().expect("never poisoned") = door;
     CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
+    descriptors.show_inherited();
     if !copies.is_empty() {
         ask_control(&FromWorker::Copies(copies));
     }
@@ -267,6 +271,7 @@ mod proofs;
 pub mod rank;
 mod registrations;
 mod removed;
+mod reopened;
 pub mod script;
 pub mod spooled;
 mod standard_files;

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// Set by a user who has changed a stopped job's finished files on purpose.
@@ -133,18 +134,25 @@ fn check_no_name_is_a_strangers(duty: &Duty) -> Result<(), String> {
 }
 
 fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
-    let mut pieces = BTreeMap::<&Path, Vec<Range<u64>>>::new();
+    let (earliest, rewritten) = (duty.earliest(), duty.rewritten());
+    // What is put back under one name of a file comes back under its others too.
+    let linked = BTreeMap::from_iter(earliest.iter().filter_map(|(&path, was)| {
+        let Was::File(_, traits) = was else { return None };
+        let now = look(path).ok()?.filter(|it| it.nlink() > 1 && it.ino() == traits.inode)?;
+        Some((path, (now.dev(), now.ino())))
+    }));
+    let key = |path| linked.get(path).ok_or(path);
+    let mut pieces = BTreeMap::<_, Vec<Range<u64>>>::new();
     for record in &duty.records {
         if let Record::Bytes(place, offset, bytes, _) = record {
             if let OldBytes::Stashed { .. } = bytes {
                 stash::load(bytes)
                     .map_err(|why| format!("{} cannot be put back: {why}", place.path().display()))?;
             }
-            pieces.entry(place.path()).or_default().push(*offset..offset + bytes.length());
+            pieces.entry(key(place.path())).or_default().push(*offset..offset + bytes.length());
         }
     }
-    let rewritten = duty.rewritten();
-    for (path, was) in duty.earliest() {
+    for (path, was) in earliest {
         let &Was::File(then, _) = was else { continue };
         let now = match length_of(path)? {
             _ if duty.uncopied.contains_key(path) => duty.uncopied[path].find().map(|(_, now)| now.len()),
@@ -152,7 +160,7 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
             Length::Is(now) if rewritten.contains(path) => Some(now),
             Length::Is(_) | Length::Hidden => continue,
         };
-        if reach(now.unwrap_or(0), pieces.remove(path).unwrap_or_default()) < then {
+        if reach(now.unwrap_or(0), pieces.get(&key(path)).cloned().unwrap_or_default()) < then {
             return Err(describe_lack(path, now, then));
         }
     }

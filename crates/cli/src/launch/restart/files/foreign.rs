@@ -86,6 +86,8 @@ struct Ledger<'a> {
     /// The names that have had a burst without an end, each with its file. Machines need not agree on inodes.
     endless: BTreeMap<&'a Path, Birth>,
     children: ChildTimes,
+    /// The files that are no child's, and were renamed without a copy. A child's change to one could not be undone.
+    uncopied: BTreeSet<Birth>,
     /// The parents whose children run, and the names that have been seen since the last child ended.
     parents: BTreeSet<(u64, u32)>,
     seen: BTreeSet<&'a Path>,
@@ -96,9 +98,15 @@ impl<'a> Ledger<'a> {
         self.files.get(&stamp.birth.inode).filter(|it| it.birth.may_be(stamp.birth))
     }
 
+    fn is_uncopied(&self, birth: Birth) -> bool {
+        let others = self.uncopied.range(Birth { time: None, ..birth }..);
+        others.take_while(|it| it.inode == birth.inode).any(|it| it.may_be(birth))
+    }
+
     /// Whether a file is as the job or a child has left it. An empty one has nothing to lose.
     fn is_as_left(&self, path: &Path, now: &Stamp) -> bool {
         let may_be_childs = (!self.parents.is_empty() || !self.seen.contains(path))
+            && !self.is_uncopied(now.birth)
             && [Some(now.modified), Some(now.changed), now.birth.time]
                 .into_iter()
                 .flatten()
@@ -227,6 +235,20 @@ fn refusal(path: &Path) -> String {
     )
 }
 
+/// As in [`Ledger::uncopied`].
+fn older_uncopied(duty: &Duty, children: &ChildTimes) -> BTreeSet<Birth> {
+    let (mut uncopied, mut made) = (BTreeSet::new(), BTreeMap::new());
+    for record in &duty.records {
+        match record {
+            Record::Uncopied(_, birth, _) => _ = uncopied.insert(*birth),
+            Record::Found(_, it) => _ = made.entry(it.birth).or_insert(it.birth.time.unwrap_or(it.modified)),
+            _ => {}
+        }
+    }
+    uncopied.retain(|birth| made.get(birth).is_some_and(|&time| !children.has(time)));
+    uncopied
+}
+
 /// Goes through the records. Fails if the job has found a file changed that is `at_stake`.
 fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, String> {
     let stamp = |was: &Was| {
@@ -243,7 +265,8 @@ fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, S
     let (stamps, children) =
         (duty.earliest().into_values().filter_map(stamp).collect(), ChildTimes::of(&duty.records));
     let (files, endless, parents, seen) = Default::default();
-    let mut ledger = Ledger { files, stamps, endless, children, parents, seen };
+    let uncopied = older_uncopied(duty, &children);
+    let mut ledger = Ledger { files, stamps, endless, children, uncopied, parents, seen };
     let ends = duty
         .records
         .iter()

@@ -1,0 +1,148 @@
+//! The offsets of the files that the job's command was given besides its three streams, and in which its script may go on.
+//!
+//! Where each machine has its own command, a `main` that has moved no longer shares them with the first machine's. So its warden keeps a
+//! descriptor of each, and sends their offsets ahead of its word that the job has ended. The first machine's warden waits for that word.
+
+use super::state::{State, Term, Warden};
+use super::streams::Streams;
+use crate::terminal::say;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::Mode;
+use lockclock_protocol::restart::{Driver, Over, Peer, Record};
+use lockclock_sys::descriptor::{passed_on, receive_file};
+use rustix::fs::{SeekFrom, fstat, seek, tell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+
+/// Whether going back has put this command's offsets back by the log alone. A child moves them unseen, and another command's
+/// know nothing of the checkpoint.
+pub fn are_logged(term: &Term) -> Result<bool, Over> {
+    // The log does not say whose command's an offset is.
+    let has_own_command = term.warden.streams == Streams::Own;
+    let casts_doubt = |it: &Record| {
+        matches!(it, Record::Spawned(..)) || has_own_command && matches!(it, Record::Offset(..))
+    };
+    term.with(|state| {
+        state
+            .logic
+            .heritage
+            .as_ref()
+            .is_some_and(|it| it.manifest.savers.contains(&term.me()) && !it.undo.records().any(casts_doubt))
+    })
+}
+
+/// The files in which `main` goes on here.
+#[derive(Default)]
+pub struct Followed {
+    /// By the numbers under which they were given. One that the job had not used has its offset then.
+    files: BTreeMap<RawFd, (OwnedFd, Option<u64>)>,
+    /// The devices and inodes that have been looked for among this command's.
+    sought: BTreeSet<(u64, u64)>,
+}
+
+/// Where `main` has left them.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct LastOffsets {
+    /// The founder and the number of the job's last incarnation.
+    incarnation: (Peer, u32),
+    files: BTreeMap<(RawFd, OsString), u64>,
+}
+
+/// Takes the descriptor that follows a [`FromWorker::Inherited`](lockclock_sys::warden::FromWorker::Inherited).
+pub fn receive(
+    term: &Term,
+    socket: &UnixStream,
+    number: RawFd,
+    is_used: bool,
+    is_shared: bool,
+) -> Result<(), Over> {
+    let file = receive_file(socket, &mut [0]);
+    if term.warden.streams != Streams::Own || is_shared && (!is_used || term.me().machine == 0) {
+        return Ok(());
+    }
+    let Some(file) = file else {
+        say(format_args!("the offset of descriptor {number} cannot be followed, for want of descriptors"));
+        return Ok(());
+    };
+    let unused_at = tell(&file).ok().filter(|_| !is_used);
+    term.with(|state| _ = state.run.workers.followed.files.insert(number, (file, unused_at)))
+}
+
+/// To be called before a worker uses an inherited file. After going back to the start, `main` has this command's own.
+pub fn note_use(term: &Term, worker: WorkerId, pid: u32, file: RawFd) -> Result<(), Over> {
+    if term.command().0 == 0
+        || worker != WorkerId(0)
+        || matches!(term.warden.setting.job.mode, Mode::Ranks(2..))
+    {
+        return Ok(());
+    }
+    // Its call is about to fail too.
+    let Ok(used) = rustix::fs::stat(format!("/proc/{pid}/fd/{file}")) else { return Ok(()) };
+    let used = (used.st_dev, used.st_ino);
+    if term.with(|state| state.run.workers.followed.sought.insert(used))? {
+        for own in passed_on().filter(|it| fstat(it).is_ok_and(|it| (it.st_dev, it.st_ino) == used)) {
+            let number = own.as_raw_fd();
+            match own.try_clone_to_owned() {
+                Ok(copy) => term.with(|state| {
+                    _ = state.run.workers.followed.files.entry(number).or_insert((copy, None))
+                })?,
+                Err(error) => {
+                    say(format_args!("the offset of descriptor {number} cannot be followed: {error}"))
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn name_of(file: BorrowedFd) -> Option<OsString> {
+    fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok().map(Into::into)
+}
+
+/// The incarnation with which the job has ended, if it has.
+fn last_incarnation(state: &State) -> Option<(Peer, u32)> {
+    let agreement = &state.logic.agreement;
+    let last = agreement.current().filter(|_| agreement.ending().is_some() && !agreement.has_given_up())?;
+    Some((last.founder, last.number))
+}
+
+/// What this warden has to tell the first machine's.
+pub fn last(state: &State) -> Option<LastOffsets> {
+    let incarnation = last_incarnation(state)?;
+    let files = state.run.workers.followed.files.iter().filter_map(|(&number, (file, unused_at))| {
+        let offset = tell(file).ok().filter(|&it| Some(it) != *unused_at)?;
+        Some(((number, name_of(file.as_fd())?), offset))
+    });
+    Some(LastOffsets { incarnation, files: files.collect() }).filter(|it| !it.files.is_empty())
+}
+
+/// To be called when this machine's workers are dead. If the job goes on, no lock of theirs may stay.
+pub fn let_go(state: &mut State) {
+    if last_incarnation(state).is_none() {
+        state.run.workers.followed = Followed::default();
+    }
+}
+
+/// At the job's end, moves the first machine's descriptors to where `main` has left them.
+pub fn adopt(warden: &Warden) {
+    let told = warden.with(|state| {
+        let told = last(state).or(state.last_offsets.take());
+        told.filter(|it| warden.me.machine == 0 && Some(it.incarnation) == last_incarnation(state))
+    });
+    for ((number, name), offset) in told.into_iter().flat_map(|it| it.files) {
+        // One that is too short is this machine's own. Opening it makes a file server's client ask for the present length.
+        let is_other = || File::open(&name).and_then(|it| it.metadata()).is_ok_and(|it| it.len() < offset);
+        if let Some(own) =
+            passed_on().find(|it| it.as_raw_fd() == number && name_of(*it).as_ref() == Some(&name))
+            && !is_other()
+            && let Err(error) = seek(own, SeekFrom::Start(offset))
+        {
+            say(format_args!(
+                "descriptor {number} cannot be moved to where the program has left it: {error}"
+            ));
+        }
+    }
+}

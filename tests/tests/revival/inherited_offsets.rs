@@ -1,0 +1,76 @@
+//! A job that has gone back leaves its script's descriptors where the native program would.
+
+use super::*;
+
+const PROGRAM: &str = "tests/programs/inherited_offsets.c";
+
+/// A child reads the first shot of a list before a checkpoint. The script goes on with `rest`.
+fn read_first_shot(second_child: &str, rest: &str) -> (Play, Value) {
+    let sandbox = stage_of(PROGRAM);
+    let run = format!("./lockclock run --name {} {RESTART} {OFTEN} --rerun-children", sandbox.job_name());
+    let job = sandbox.shell(&format!(
+        "seq 9 >shots; exec 3<shots; {run} -- ./relapses 'read shot <&3' '{second_child}' & {rest}"
+    ));
+    await_words(&job, "at one");
+    let status = await_checkpoint(&sandbox);
+    (Play { job, sandbox }, status)
+}
+
+#[test]
+fn a_list_that_has_once_moved_while_a_child_ran_is_not_rewound_under_the_script() {
+    let rest = "until [ -e go ]; do sleep 0.01; done; read a <&3; echo gone on >&2; wait $! && read b <&3 && echo $a $b";
+    let (play, status) = read_first_shot(":", rest);
+    // No further checkpoint can be taken.
+    signal(status["nodes"][0]["workers"][0].as_u64().unwrap() as u32, Signal::STOP);
+    play.open("go");
+    await_words(&play.job, "gone on");
+    signal(status["nodes"][0]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    await_words(&play.job, "going back");
+    play.open("one");
+    assert_eq!(play.job.finish().success(), "2 3\n");
+}
+
+#[test]
+fn it_is_rewound_for_a_child_that_was_still_running() {
+    let child = "read shot <&3; echo at two >&2; until [ -e two ]; do sleep 0.01; done; echo $shot";
+    let (play, _) = read_first_shot(child, "wait $!");
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.go_back();
+    play.await_times("at two", 2);
+    play.open("two");
+    assert_eq!(play.job.finish().success(), "2\n");
+}
+
+#[test]
+fn the_first_machines_script_goes_on_where_main_has_ended_on_another() {
+    for checkpoints in [OFTEN, NEVER] {
+        let sandbox = stage_of(PROGRAM);
+        let name = sandbox.job_name();
+        sandbox.write_key("key", format!("the key of {name}"));
+        // No other test is dealt this port meanwhile.
+        let claim = std::net::TcpListener::bind("127.0.37.9:0").unwrap();
+        let hosts = format!("127.0.37.1,127.0.37.2,127.0.37.3 --port {}", claim.local_addr().unwrap().port());
+        let run = |index| {
+            let options = format!("--host-index {index} --key-file key --name {name} {checkpoints}");
+            format!("./lockclock run --hosts {hosts} {options} --on-failure restart -- ./relapses")
+        };
+        let [lost, others @ ..] =
+            [0, 1, 2].map(|index| sandbox.shell(&format!("exec {} 3<>table", run(index))));
+        await_words(&lost, "at one");
+        if checkpoints == OFTEN {
+            await_checkpoint(&sandbox);
+        }
+        drop(lost);
+        eventually("a restart", || others.iter().any(|it| it.stderr().contains("going back")).then_some(()));
+        let first = sandbox.shell(&format!("exec 3<>table; {} && echo end >&3", run(0)));
+        await_words(&first, "running without this machine");
+        fs::write(sandbox.path("one"), "").unwrap();
+        others.into_iter().chain([first]).for_each(|it| drop(it.finish().success()));
+        assert_eq!(
+            fs::read_to_string(sandbox.path("table")).unwrap(),
+            "first\nsecond\nend\n",
+            "{checkpoints}"
+        );
+    }
+}
