@@ -17,8 +17,10 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Beat, CheckpointId, Note};
 use lockclock_sys::user_signal::UserSignal;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ffi::OsString;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::RawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -54,7 +56,7 @@ pub enum Message {
     Rewritten(Rewritten),
     SignalTaken(Taken),
     /// To the first machine, before each beat that tells of the job's end.
-    Offsets(super::offsets::LastOffsets),
+    Offsets(LastOffsets),
 }
 
 /// A signal that has been sent straight to the processes of some workers.
@@ -64,6 +66,14 @@ pub struct Taken {
     pub workers: BTreeSet<WorkerId>,
     /// The last checkpoint to have been attempted by then.
     pub follows: CheckpointId,
+}
+
+/// Where `main` has left its inherited files.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct LastOffsets {
+    /// The founder and the number of the job's last incarnation.
+    pub incarnation: (Peer, u32),
+    pub files: BTreeMap<(RawFd, OsString), u64>,
 }
 
 /// All that is needed to reach another warden of the job.

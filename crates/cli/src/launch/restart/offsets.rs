@@ -3,6 +3,8 @@
 //! Where each machine has its own command, a `main` that has moved no longer shares them with the first machine's. So its warden keeps a
 //! descriptor of each, and sends their offsets ahead of its word that the job has ended. The first machine's warden waits for that word.
 
+use super::network::LastOffsets;
+use super::run::Followed;
 use super::state::{State, Term, Warden};
 use super::streams::Streams;
 use crate::terminal::say;
@@ -11,10 +13,9 @@ use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{Driver, Over, Peer, Record};
 use lockclock_sys::descriptor::{passed_on, receive_file};
 use rustix::fs::{SeekFrom, fstat, seek, tell};
-use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
 /// Whether going back has put this command's offsets back by the log alone. A child moves them unseen, and another command's
@@ -32,23 +33,6 @@ pub fn are_logged(term: &Term) -> Result<bool, Over> {
             .as_ref()
             .is_some_and(|it| it.manifest.savers.contains(&term.me()) && !it.undo.records().any(casts_doubt))
     })
-}
-
-/// The files in which `main` goes on here.
-#[derive(Default)]
-pub struct Followed {
-    /// By the numbers under which they were given. One that the job had not used has its offset then.
-    files: BTreeMap<RawFd, (OwnedFd, Option<u64>)>,
-    /// The devices and inodes that have been looked for among this command's.
-    sought: BTreeSet<(u64, u64)>,
-}
-
-/// Where `main` has left them.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
-pub struct LastOffsets {
-    /// The founder and the number of the job's last incarnation.
-    incarnation: (Peer, u32),
-    files: BTreeMap<(RawFd, OsString), u64>,
 }
 
 /// Takes the descriptor that follows a [`FromWorker::Inherited`](lockclock_sys::warden::FromWorker::Inherited).

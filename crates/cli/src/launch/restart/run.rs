@@ -4,7 +4,6 @@ use super::boards::Boards;
 use super::files::arguments::ChildrensWork;
 use super::files::{Recorder, Watch};
 use super::lineage::Lineage;
-use super::offsets::Followed;
 use crate::launch::event::Event;
 use crate::launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
@@ -14,6 +13,7 @@ use lockclock_sys::warden::{self, Preparation, Standing, Suspicion, ToWorker, en
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::PipeReader;
+use std::os::fd::{OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc::Sender;
@@ -135,6 +135,15 @@ pub struct WorkerState {
     pub lineage: Lineage,
     pub followed: Followed,
     pub children: Arc<Mutex<ChildrensWork>>,
+}
+
+/// The inherited files in which `main` goes on here.
+#[derive(Default)]
+pub struct Followed {
+    /// By the numbers under which they were given. One that the job had not used has its offset then.
+    pub files: BTreeMap<RawFd, (OwnedFd, Option<u64>)>,
+    /// The devices and inodes that have been looked for among this command's.
+    pub sought: BTreeSet<(u64, u64)>,
 }
 
 impl Worker {

@@ -7,8 +7,7 @@ mod showing;
 
 use super::files::stash;
 use super::folder::Folder;
-use super::network::Network;
-use super::offsets::LastOffsets;
+use super::network::{LastOffsets, Network};
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::nodes::leftovers::Leftovers;
