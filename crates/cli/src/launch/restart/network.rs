@@ -14,7 +14,7 @@ use lockclock_node::standing::{Rewritten, Standing};
 use lockclock_node::version::Version;
 use lockclock_protocol::Time;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Beat, CheckpointId, Note};
+use lockclock_protocol::restart::{Beat, CheckpointId, Note, Peer};
 use lockclock_sys::user_signal::UserSignal;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
