@@ -186,6 +186,17 @@ static void renamed_and_changed(void) { lend_renamed("echo $(($(head -c1 stack) 
 
 static void renamed_and_read(void) { lend_renamed("head -c1 stack > /dev/null; chmod 600 stack"); }
 
+// `latest` is a link to a folder that has a name in common with `new`.
+static void folder_onto_link(void) {
+    CHECK(rename("new", "latest") < 0 && errno == ENOTDIR);
+    be_killed();
+}
+
+static void folder_in_place_of_link(void) {
+    CHECK(rename("new", "latest") < 0 && unlink("latest") == 0 && rename("new", "latest") == 0);
+    be_killed();
+}
+
 // `old/result` exists.
 static void symbolic_link(void) {
     CHECK(mkdir("best", 0777) == 0);
@@ -917,6 +928,8 @@ int main(int count, char **arguments) {
     SCENE(inherited_and_saved);
     SCENE(hard_link);
     SCENE(cut_twin);
+    SCENE(folder_onto_link);
+    SCENE(folder_in_place_of_link);
     SCENE(renamed_and_changed);
     SCENE(renamed_and_read);
     SCENE(symbolic_link);

@@ -778,6 +778,14 @@ fn a_childs_change_to_a_large_renamed_file_is_not_made_twice() {
 }
 
 #[test]
+fn a_folders_failed_rename_onto_a_link_is_gone_back_over() {
+    let setup = "mkdir new old; echo 1 > new/result; echo 0 > old/result; ln -s old latest";
+    for scene in ["folder_onto_link", "folder_in_place_of_link"] {
+        ends_as_natively(NO_CHECKPOINTS, setup, scene);
+    }
+}
+
+#[test]
 fn inherited_files_go_back_to_their_offsets() {
     ends_as_natively(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> copy");
     ends_as_natively(CHECKPOINTS, "seq 100 999 > data", "inherited_and_saved 3< data 4> copy");

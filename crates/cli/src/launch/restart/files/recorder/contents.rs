@@ -71,7 +71,7 @@ impl Recorder {
     }
 
     pub(super) fn save_move(&mut self, from: &Path, to: &Path) {
-        self.save_both(from, to);
+        self.save_both(from, to, false);
         // A file that the job has made since is removed anyway.
         if let (Some(known), Ok(it)) = (self.known.get(from), fs::symlink_metadata(from))
             && (it.is_dir() || self.inodes.contains(&it.ino()) || self.uncopied.has_inode(it.ino()))
@@ -81,17 +81,23 @@ impl Recorder {
         }
     }
 
-    fn save_both(&mut self, from: &Path, to: &Path) {
+    /// A new name that `is_behind_link` is free, whatever that link leads to.
+    fn save_both(&mut self, from: &Path, to: &Path, is_behind_link: bool) {
         let bytes = if self.leave_uncopied(from, to) { 0..0 } else { 0..u64::MAX };
         self.vacate(from, bytes);
-        self.save_name(to);
+        if !is_behind_link {
+            self.save_name(to);
+        } else if !self.known.contains_key(to) {
+            self.note_name(to, Was::Nothing);
+        }
         self.note_filled(to);
         // Even an empty file may be written under its new name, and then come back with those bytes.
         self.let_grow(from);
         self.let_grow(to);
         if !from.is_symlink() {
             let entries = fs::read_dir(from).into_iter().flatten().flatten();
-            entries.for_each(|entry| self.save_both(&entry.path(), &to.join(entry.file_name())));
+            let is_behind_link = is_behind_link || to.is_symlink();
+            entries.for_each(|it| self.save_both(&it.path(), &to.join(it.file_name()), is_behind_link));
         }
     }
 
@@ -210,7 +216,11 @@ impl Recorder {
             return Ok(());
         }
         caches::renew([path]);
-        let Some(was) = look_at(path)? else { return Ok(()) };
+        look_at(path)?.into_iter().for_each(|was| self.note_name(path, was));
+        Ok(())
+    }
+
+    fn note_name(&mut self, path: &Path, was: Was) {
         if self.outputs.iter().any(|output| output == path) {
             self.give_up(format!("changed {}, which takes the job's own output,", path.display()));
         }
@@ -232,7 +242,6 @@ impl Recorder {
             },
         );
         self.records.push(Record::Name(place, was));
-        Ok(())
     }
 
     fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
