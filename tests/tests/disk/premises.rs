@@ -277,3 +277,23 @@ fn a_here_document_may_be_left_out_but_not_changed() {
     assert!(start(&sandbox, given, "--resume").finish().failure().contains("descriptor 9 has changed"));
     assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\ntext\n");
 }
+
+#[test]
+fn nor_after_a_run_that_has_left_it_out() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let given = r#"SHOT=1 sh -c 'exec 9< list; rm list; exec "$@"' sh"#;
+    for (first, rest) in [("''", "open('/dev/fd/9').read()"), ("os.read(9, 2).decode()", "open(9).read()")] {
+        let rests = "os.write(2, b'waiting on')\nwhile not os.path.exists('end'): time.sleep(0.02)";
+        let script = format!("{SCRIPT}first = {first}\n{rests}\nprint(first + {rest})");
+        let sandbox = stopped_script(&script, "echo 40 > depth; printf text > list", given);
+        let job = start(&sandbox, "SHOT=1", "--resume");
+        job.eventually("the program to rest", || job.stderr().contains("waiting on").then_some(()));
+        stop(job, 2);
+        sandbox.shell("touch end; printf next > list").finish().success();
+        assert!(start(&sandbox, given, "--resume").finish().failure().contains("descriptor 9 has changed"));
+        sandbox.shell("printf text > list").finish().success();
+        assert_eq!(start(&sandbox, given, "--resume").finish().success().lines().last(), Some("text"));
+    }
+}

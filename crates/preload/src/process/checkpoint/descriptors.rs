@@ -263,6 +263,17 @@ impl Descriptors {
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
         let (mut renumbered, mut copies, mut other_ends) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (number, flags, source, _) in &self.0 {
+            let is_given = || inherited::extras().iter().any(|it| it.0 == *number);
+            // Even an unused one may have been read, through `/dev/fd`.
+            if let Source::Scripts(kept) | Source::Removed(kept) = source
+                && known.is_resumed
+                && is_given()
+                && kept.is_input_unlike(borrow(*number))
+            {
+                return Err(complain(format!(
+                    "the file that is open as descriptor {number} has changed since the job began"
+                )));
+            }
             let file = match source {
                 Source::Inherited(original, flags) => {
                     let stream = &streams[*original as usize];
@@ -281,15 +292,7 @@ impl Descriptors {
                     spooled.restore(streams[1].as_fd())?;
                     aside(streams[1].as_fd())?
                 }
-                Source::Scripts(kept) if inherited::extras().iter().any(|it| it.0 == *number) => {
-                    // The program may have read it through `/dev/fd`.
-                    if known.is_resumed && kept.is_input_unlike(borrow(*number)) {
-                        return Err(complain(format!(
-                            "the file that is open as descriptor {number} has changed since the job began"
-                        )));
-                    }
-                    aside(borrow(*number))?
-                }
+                Source::Scripts(kept) if is_given() => aside(borrow(*number))?,
                 // They may have had one offset in it.
                 Source::Scripts(_) if has_other_ranks() => {
                     return Err(complain(format!(

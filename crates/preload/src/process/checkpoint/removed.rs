@@ -4,11 +4,12 @@ use crate::restart::ask_control;
 use lockclock_sys::file_locks::is_open_elsewhere;
 use lockclock_sys::warden::{FromWorker, ToWorker};
 use rustix::fs::{
-    MemfdFlags, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek, tell,
+    MemfdFlags, Mode, OFlags, SeekFrom, Stat, fchmod, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek,
+    tell,
 };
 use rustix::io::{pread, pwrite};
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
 /// A larger one puts the checkpoint off, unless the warden allows it.
 const MAX_BYTES: usize = 256 << 20;
@@ -22,6 +23,8 @@ pub struct Removed {
     flags: OFlags,
     mode: Mode,
     offset: u64,
+    /// Whether a command had given it to the job, only to be read.
+    is_input: bool,
 }
 
 impl Removed {
@@ -42,7 +45,8 @@ impl Removed {
         {
             return None;
         }
-        Self::read(file, directory, &status)
+        // One that never had a name is open for writing, unless it has been made anew for an input.
+        Self::read(file, directory, &status).map(|it| Self { is_input: it.is_input && !had_name, ..it })
     }
 
     /// The same for one that the job has inherited.
@@ -58,24 +62,33 @@ impl Removed {
             filled += pread(file, &mut contents[filled..], filled as u64).ok().filter(|&count| count > 0)?;
         }
         let (flags, mode) = (fcntl_getfl(file).ok()?, Mode::from_raw_mode(status.st_mode));
-        Some(Self { directory: format!("{directory}/"), contents, flags, mode, offset: tell(file).ok()? })
+        let (offset, is_input) = (tell(file).ok()?, flags & OFlags::RWMODE == OFlags::RDONLY);
+        Some(Self { directory: format!("{directory}/"), contents, flags, mode, offset, is_input })
     }
 
-    /// Whether it could only be read, and this file has other bytes.
+    /// Whether it is an input, and this file has other bytes.
     pub fn is_input_unlike(&self, file: BorrowedFd) -> bool {
         let status = fstat(file).ok().filter(|it| it.st_size as usize == self.contents.len());
-        self.flags & OFlags::RWMODE == OFlags::RDONLY
+        self.is_input
             && status.and_then(|it| Self::read(file, "", &it)).is_none_or(|it| it.contents != self.contents)
     }
 
     pub fn restore(&self) -> io::Result<OwnedFd> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
         // Its name must say, at the next checkpoint too, that it is not shared.
-        let file = rustix::fs::open(&self.directory, flags, self.mode)
+        let mut file = rustix::fs::open(&self.directory, flags, self.mode)
             .or_else(|_| memfd_create("/tmpfile", MemfdFlags::CLOEXEC))?;
         let mut written = 0;
         while written < self.contents.len() {
             written += pwrite(&file, &self.contents[written..], written as u64)?;
+        }
+        if self.is_input {
+            fchmod(&file, self.mode | Mode::RUSR)?;
+            file = rustix::fs::open(
+                format!("/proc/self/fd/{}", file.as_raw_fd()),
+                OFlags::RDONLY | OFlags::CLOEXEC,
+                Mode::empty(),
+            )?;
         }
         fcntl_setfl(&file, self.flags & OFlags::APPEND)?;
         seek(&file, SeekFrom::Start(self.offset))?;
