@@ -33,6 +33,8 @@ static void set(void) { all->large.count = 1; }
 static void load(int unused) { seen = __atomic_load_n(&all->large.count, ORDER); }
 static void save(long copy) { pthread_mutex_lock(&all->inner), all->copy = copy, pthread_mutex_unlock(&all->inner); }
 
+static void *idle(void *unused) { for (;;) pause(); }
+
 static void *stand_by(void *unused) {
     pthread_mutex_lock(&all->other), cue("ready"), await("loaded"), pthread_mutex_unlock(&all->other);
     return NULL;
@@ -71,14 +73,15 @@ static void follow(void) {
     await("held");
     if (is("awaited")) pthread_once(&all->once, set), pthread_mutex_unlock(&all->inner);
     if (is("loaded") || is("nested")) load(0);
-    if (is("handler")) signal(SIGUSR1, load), raise(SIGUSR1);
+    if (is("beside")) pthread_create(&thread, NULL, idle, NULL);
+    if (is("handler") || is("beside") || is("unsaved")) signal(SIGUSR1, load), raise(SIGUSR1);
     if (is("thread")) pthread_create(&thread, NULL, stand_by, NULL), await("ready"), load(0), cue("loaded"), pthread_join(thread, NULL);
     if (is("large")) __atomic_load(&all->large, &large, ORDER), seen = large.count;
     if (is("posted")) sem_wait(&all->posts), seen = all->large.count;
     if (is("barrier")) lockclock_barrier(), seen = all->large.count;
     if (is("added") || is("open")) pthread_mutex_lock(&all->other), __atomic_fetch_add(&all->large.count, 1, ORDER);
     if (is("added")) pthread_mutex_unlock(&all->other);
-    if (seen) save(seen);
+    if (seen && !is("unsaved")) save(seen);
     cue("done");
 }
 

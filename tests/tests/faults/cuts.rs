@@ -97,6 +97,13 @@ fn a_handlers_atomic_may_interrupt_an_unlock() {
     }
 }
 
+#[test]
+fn a_handler_may_load_an_open_sections_change_in_any_call() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/ticking_loads.c", &["-llockclock"]);
+    assert_eq!(sandbox.run(&format!("{DATA} --ranks 3 -- ./ticking_loads")).success(), "120\n".repeat(3));
+}
+
 fn resume(story: &str) -> Finished {
     let (sandbox, job) = start(DATA, story);
     holder(&job);
@@ -149,9 +156,14 @@ fn ended(story: &str) -> impl Fn(&str) -> Finished {
 
 #[test]
 fn all_of_a_sections_changes_stand_if_another_rank_has_loaded_one() {
-    for story in ["loaded", "nested", "handler", "thread", "large"] {
+    for story in ["loaded", "nested", "handler", "beside", "thread", "large"] {
         assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
     }
+}
+
+#[test]
+fn a_handlers_load_counts_though_its_rank_makes_no_later_call() {
+    assert_barred(&ended("unsaved")("resumed"), "1 1 0\n", "unsaved");
 }
 
 #[test]

@@ -161,6 +161,11 @@ pub(super) fn serve_no_more() {
     compiler_fence(SeqCst);
 }
 
+/// Whether the calling thread would serve one now. It does not while it serves another, nor once it has begun to leave.
+pub fn are_served() -> bool {
+    !IS_SERVING.get()
+}
+
 /// Returns when no other worker's program can take another step before it has served an interrupt.
 pub fn send() {
     // A checkpoint has no mail in it.

@@ -180,8 +180,11 @@ pub(super) fn pass_on() {
 /// An atomic load. This rank may act on what it sees, so no job that resumes may take that back.
 pub(super) fn load(word: Word) -> u128 {
     let value = load_whole(word);
+    // Another thread could take the turn meanwhile, and then wait for something that the interrupted code has.
+    let may_handler_wait =
+        || runtime::handlers::may_call() && runtime::interrupts::are_served() && !runtime::may_be_several();
     if runtime::welcome().run == 0 {
-    } else if runtime::is_another_threads_turn() || runtime::in_handler() {
+    } else if runtime::is_another_threads_turn() || runtime::in_handler() && !may_handler_wait() {
         runtime::holding_handlers(|| runtime::before_calls(before_call));
         unrecorded::note(word.range());
     } else {

@@ -1,4 +1,4 @@
-//! The words that a rank has loaded when it could not tell the [ledger](lockclock::ledger): in a handler, or in another thread's turn.
+//! The words that a rank has loaded when it could not tell the [ledger](lockclock::ledger): in a handler that may not wait, or in another thread's turn.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;

@@ -17,6 +17,7 @@ static struct {
 static atomic_long seen;
 
 static void load(int unused) { seen = all->count; }
+static void *idle(void *unused) { for (;;) pause(); }
 
 int main(int argc, char **argv) {
     all = lockclock_region("all", sizeof *all);
@@ -35,7 +36,9 @@ int main(int argc, char **argv) {
     } else {
         while (access("raised.cue", F_OK)) usleep(1000);
         signal(SIGALRM, load);
-        strcmp(argv[1], "control") ? (void)raise(SIGALRM) : load(0);
+        pthread_t thread;
+        if (strcmp(argv[1], "control")) pthread_create(&thread, NULL, idle, NULL);
+        raise(SIGALRM);
         all->copy = seen;
         FILE *pid = fopen("pid", "w");
         fprintf(pid, "%d", getpid()), fclose(pid), fclose(fopen("copied.cue", "w"));
