@@ -294,7 +294,7 @@ mod tests {
     #[test]
     fn a_longer_one_counts_within_a_word_only_where_strings_have_no_gaps() {
         let found = |symbol: &str| {
-            let text = format!("RESTART FILE UPDATED\0environ['DEPTH']\0{symbol}\0");
+            let text = format!("RESTART FILE UPDATED\0$DEPTH/model\0{symbol}\0");
             ["START", "DATE", "DEPTH"].map(|name| names(text.as_bytes(), name.as_bytes()))
         };
         assert_eq!(["getenv", "_gfortran_st_write"].map(found), [[false, false, true]; 2]);
