@@ -66,6 +66,8 @@ pub struct Recipe<'a> {
     pub environment: &'a [CString],
     /// Its standard input, if not the caller's.
     pub input: Option<BorrowedFd<'a>>,
+    /// Whether it has none at all.
+    pub lacks_input: bool,
     /// Descriptors that it inherits although they close on `exec`.
     pub inherited: &'a [BorrowedFd<'a>],
     /// How much to add to the caller's niceness.
@@ -304,7 +306,9 @@ impl Birth<'_> {
         // SAFETY: these calls change only this process's own descriptors, signals and attributes. Both
         // arrays end in null, and point to strings that the recipe keeps alive.
         unsafe {
-            if let Some(input) = recipe.input {
+            if recipe.lacks_input {
+                checked(libc::close(libc::STDIN_FILENO))?;
+            } else if let Some(input) = recipe.input {
                 checked(libc::dup2(input.as_raw_fd(), libc::STDIN_FILENO))?;
             }
             if recipe.layout != Layout::Random {

@@ -1,5 +1,6 @@
 /* What a rank does without a call that the runtime would otherwise see. */
 #include "check.h"
+#include <fcntl.h>
 #include <signal.h>
 #include <sys/syscall.h>
 
@@ -15,6 +16,19 @@ static void raw_exit(void) {
     }
     BARRIER();
     EQUAL(pthread_mutex_trylock(&bank->mutex), EBUSY);
+}
+
+/* Rank 0 becomes another program in a section of which an atomic count has been saved, and the entry that it counts has not. */
+static void raw_exec(void) {
+    struct { pthread_mutex_t mutex; _Atomic int length; volatile long entries[1]; } *list = region("list", sizeof *list);
+    if (rank == 0) {
+        OK(pthread_mutex_lock(&list->mutex));
+        list->entries[list->length++] = 7;
+        if (size) OK(pthread_mutex_unlock(&list->mutex));
+        OK(syscall(SYS_execve, "/bin/true", (char *[]){"true", NULL}, environ));
+    }
+    BARRIER();
+    EQUAL(list->entries[0], 7 * list->length);
 }
 
 enum { PERIOD_MS = 20, SLOW_TICKS = 3 };
@@ -45,4 +59,14 @@ static void timer_set_again(void) {
     CHECK(overruns * PERIOD_MS <= (now.tv_sec - began.tv_sec) * 1000 + (now.tv_nsec - began.tv_nsec) / 1000000);
 }
 
-MAIN(CASE(raw_exit), CASE(timer_set_again))
+/* The job has no standard input. The runtime must leave its number free in the first rank. The others have an empty one, as ever. */
+static void closed_input(void) {
+    char byte, *shared = region("any", 1);
+    BARRIER();
+    if (rank == 0) *shared = 1;
+    BARRIER();
+    EQUAL(read(0, &byte, 1), rank == 0 ? -1 : 0);
+    if (rank == 0) EQUAL(errno, EBADF), EQUAL(open("/dev/null", O_RDONLY), 0);
+}
+
+MAIN(CASE(raw_exit), CASE(raw_exec), CASE(closed_input), CASE(timer_set_again))

@@ -2,6 +2,7 @@
 #include "common.h"
 #include <dirent.h>
 #include <fcntl.h>
+#include <stdio_ext.h>
 #include <sys/stat.h>
 
 enum { LINES = 100, LARGE = 3 << 20 };
@@ -158,8 +159,23 @@ static void assigned_output(void) {
     printf("assigned %ld\n", length);
 }
 
+static void *purge(void *unused) {
+    size_t pending = __fpending(stream);
+    __fpurge(stream);
+    return (void *)pending;
+}
+
+static void purged(void) {
+    fputs("draft", stream = tmpfile());
+    long pending = (long)finish(start(purge, NULL));
+    printf("purged %ld, left %ld\n", pending, ftell(stream));
+    fputs("read ahead", stream), rewind(stream), getc(stream);
+    finish(start(purge, NULL));
+    printf("then %d\n", getc(stream));
+}
+
 int main(void) {
-    lines(), positions(), failures(), folders(), assigned_output();
+    lines(), positions(), failures(), folders(), assigned_output(), purged();
     /* Nobody closes these two, so only the job's end can flush them. */
     fputs(" and last\n", finish(start(open_and_end, NULL)));
     fputs("adopted\n", finish(start(adopt, (void *)(long)creat("adopted", 0600))));

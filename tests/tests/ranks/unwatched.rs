@@ -1,6 +1,7 @@
 //! A rank's system calls are not trapped, and some of them matter to the runtime all the same.
 
 use super::{MECHANISMS, passes, run};
+use lockclock_tests::Sandbox;
 
 #[test]
 fn a_raw_exit_leaves_a_half_saved_section_locked() {
@@ -18,7 +19,26 @@ fn one_that_passes_no_function_stops_the_job() {
 }
 
 #[test]
+fn so_does_a_raw_exec_in_a_cut_section_of_a_job_that_outlives_its_ranks() {
+    let options = "--ranks 2 --on-failure continue --failure-timeout 1h";
+    let job = run("unwatched", "raw_exec", options, MECHANISMS[0]);
+    assert!(job.status.code() == Some(70) && job.stderr.contains("without libc's exit"), "{job:?}");
+    assert_eq!(run("unwatched", "raw_exec 1", options, MECHANISMS[0]).success(), "ok\n", "after the unlock");
+}
+
+#[test]
 fn a_timer_that_is_set_again_has_no_overruns_from_its_last_use() {
     passes("unwatched", "timer_set_again", 2, 1);
     passes("unwatched", "timer_set_again 1", 2, 1);
+}
+
+#[test]
+fn a_closed_standard_input_is_closed_in_the_first_rank() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/ranks/unwatched.c", &["-llockclock"]);
+    for mode in ["stop", "continue", "restart"] {
+        let run = format!("./lockclock run --ranks 2 --on-failure {mode} --failure-timeout 1h");
+        let job = sandbox.shell(&format!("{run} -- ./unwatched closed_input <&-"));
+        assert_eq!(job.finish().success(), "ok\nok\n", "under {mode}");
+    }
 }

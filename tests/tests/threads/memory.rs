@@ -275,3 +275,11 @@ fn mains_frames_may_fill_the_jobs_memory_and_larger_ones_are_named_as_an_overflo
         assert!(run(2000).failure().contains("stack overflow"));
     }
 }
+
+#[test]
+fn a_short_inner_section_saves_only_its_own_bytes_of_a_frame_and_a_long_one_tears_no_counter() {
+    let program = Program::new("memory/word_of_a_frame.c");
+    for (story, answer) in [("", "100000001 100 1\n"), ("long", "100000001\n")] {
+        assert_eq!(program.run("--on-failure continue --failure-timeout 1h", story).success(), answer);
+    }
+}

@@ -59,6 +59,7 @@ fn processes() -> Finding {
             arguments: &arguments,
             environment: &[],
             input,
+            lacks_input: false,
             inherited: &[],
             niceness: 0,
             layout,

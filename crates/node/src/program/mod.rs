@@ -14,7 +14,8 @@ use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
 use lockclock_sys::loading::{self, Steering};
 use lockclock_sys::process::{
-    Attributes, GUARD_VARIABLE, LINKED_SEPARATOR, Layout, Preamble, Process, Recipe, THREADS_VARIABLE,
+    Attributes, GUARD_VARIABLE, LINKED_SEPARATOR, Layout, NO_INPUT_VARIABLE, Preamble, Process, Recipe,
+    THREADS_VARIABLE,
 };
 use pinned::Pinned;
 use rustix::fs::Access;
@@ -129,6 +130,8 @@ pub struct Program {
     executable: Option<Pinned>,
     library: Option<Pinned>,
     pub(crate) is_rank: bool,
+    /// Whether the first worker starts with its standard input closed. Where the library is preloaded, that closes it.
+    lacks_input: bool,
 }
 
 /// A worker's variables, and the libraries that they lead to.
@@ -292,6 +295,7 @@ impl Program {
             library: find_library().ok().filter(|_| threads).and_then(|it| Pinned::open(&it)),
             path: c_string(&path),
             is_rank: !threads,
+            lacks_input: !preloads(mode) && env::var_os(NO_INPUT_VARIABLE).is_some(),
             arguments: command.iter().map(c_string).collect(),
             environment: environment(&path, env::vars_os().collect(), mode, policy)?,
             inherited: earlier.starts.iter().map(inherit).collect::<Result<_, _>>()?,
@@ -331,6 +335,7 @@ impl Program {
             arguments: &self.arguments,
             environment: &environment,
             input: (worker != WorkerId(0)).then(|| nothing.as_fd()),
+            lacks_input: self.lacks_input && worker == WorkerId(0),
             inherited: &plug.descriptors(),
             niceness: NICENESS,
             layout: self.layout,

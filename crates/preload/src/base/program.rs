@@ -135,3 +135,11 @@ pub fn hide_from_children() {
         .chain(wardens)
         .for_each(remove);
 }
+
+/// For the first worker, just before the program runs: closes the standard input if the job's command had none.
+pub fn close_missing_input() {
+    if std::env::var_os(lockclock_sys::process::NO_INPUT_VARIABLE).is_some() {
+        // SAFETY: nothing owns that descriptor.
+        unsafe { libc::close(libc::STDIN_FILENO) };
+    }
+}

@@ -2,6 +2,7 @@
 
 use super::context::Flag;
 use libc::{FILE, c_int};
+use lockclock::next;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,7 +13,6 @@ unsafe extern "C" {
     /// What `stdout` points to, unless the program has assigned to that.
     pub static mut _IO_2_1_stdout_: FILE;
     static mut _IO_list_all: *mut FILE;
-    pub fn __fpending(stream: *mut FILE) -> usize;
     fn __fbufsize(stream: *mut FILE) -> usize;
     fn __flbf(stream: *mut FILE) -> c_int;
 }
@@ -65,6 +65,42 @@ pub unsafe fn fields<'a>(stream: usize) -> &'a mut Fields {
     unsafe { &mut *(stream as *mut Fields) }
 }
 
+fn libcs_fpending() -> unsafe extern "C" fn(*mut FILE) -> usize {
+    next!(fn __fpending(*mut FILE) -> usize)
+}
+
+fn libcs_fpurge() -> unsafe extern "C" fn(*mut FILE) {
+    next!(fn __fpurge(*mut FILE))
+}
+
+/// They are looked up at the start: at the job's end, a thread may have been halted within the loader.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static LOOK_UP: extern "C" fn() = {
+    extern "C" fn look_up() {
+        _ = (libcs_fpending(), libcs_fpurge());
+    }
+    look_up
+};
+
+/// How many characters libc has yet to write. Unlike the program's `__fpending`, it asks no other process.
+///
+/// # Safety
+/// It must be an open stream.
+pub unsafe fn count_pending(stream: *mut FILE) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe { libcs_fpending()(stream) }
+}
+
+/// Drops what libc has buffered in this process.
+///
+/// # Safety
+/// It must be an open stream.
+pub unsafe fn drop_buffered(stream: *mut FILE) {
+    // SAFETY: the caller's promise.
+    unsafe { libcs_fpurge()(stream) }
+}
+
 /// The output that libc has yet to write.
 ///
 /// # Safety
@@ -73,7 +109,7 @@ pub unsafe fn buffered<'a>(stream: *mut FILE) -> &'a [u8] {
     // SAFETY: the caller's promise.
     unsafe {
         let Fields { start_of_unwritten, orientation, .. } = *fields(stream.addr());
-        match __fpending(stream) {
+        match count_pending(stream) {
             count @ 1.. if orientation < 0 => std::slice::from_raw_parts(start_of_unwritten, count),
             _ => &[],
         }
@@ -92,7 +128,7 @@ pub fn unflushed() -> impl Iterator<Item = *mut FILE> {
     // SAFETY: the list holds only open streams.
     unsafe {
         std::iter::successors(open(_IO_list_all), move |stream| open(fields(stream.addr()).chain))
-            .filter(|&stream| __fpending(stream) > 0)
+            .filter(|&stream| count_pending(stream) > 0)
     }
 }
 

@@ -6,7 +6,9 @@ use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::{self, Neighbours};
-use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
+use crate::base::program::{
+    Main, Program, Strings, close_missing_input, environ, hide_from_children, program, strings,
+};
 use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop};
 use crate::remote::descriptors;
 use crate::services::mappings::{signs, transfers, unseen};
@@ -16,7 +18,7 @@ use crate::trap::{dispatch, strays};
 use crate::{atomics, duties, heap, libraries, remote, synchronisation};
 use libc::{c_char, c_int, c_void};
 use lockclock::runtime;
-use lockclock_sys::process::{NO_INPUT_VARIABLE, THREADS_VARIABLE};
+use lockclock_sys::process::THREADS_VARIABLE;
 use std::{env, ptr};
 
 interposers! {
@@ -138,9 +140,7 @@ fn share_memory() {
 unsafe extern "C" fn run_main(arguments: *mut c_void) -> *mut c_void {
     // SAFETY: both are lists of strings, and these are the functions that the program would start with.
     unsafe {
-        if is_set(NO_INPUT_VARIABLE) {
-            libc::close(libc::STDIN_FILENO);
-        }
+        close_missing_input();
         let (count, arguments) = share_strings(arguments.cast());
         environ = share_strings(environ).1;
         for (index, construct) in program().constructors.iter().enumerate() {

@@ -212,6 +212,10 @@ impl Coordinator {
     }
 
     fn admit(&mut self, ask: Ask, registry: &Registry, cx: &mut Context) {
+        let is_in_cut_section = |worker: WorkerId| {
+            let record = &registry.workers[worker.0 as usize];
+            record.life == Life::Living && record.exposure == Exposure::Cut
+        };
         match ask {
             Ask::Question(worker, number, Question::Barrier(barrier)) => {
                 self.arrive(Arrival { worker, number, barrier, needs_round: true }, cx)
@@ -223,6 +227,14 @@ impl Coordinator {
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)
+            }
+            // A rank that passes the runtime on its way out has left by now. After any other status the registry ends the job.
+            Ask::Exit(worker, Exit::Status(0)) if cx.job.mode != Mode::Threads && is_in_cut_section(worker) => {
+                self.asks.push(Ask::Stop(format!(
+                    "{} ended without libc's exit, in a critical section that cannot be discarded: an atomic change or an \
+                     initialiser within it has been saved; unlock first",
+                    cx.job.name_of(worker)
+                )))
             }
             Ask::Exit(worker, exit) => {
                 self.arrivals.remove(&worker);

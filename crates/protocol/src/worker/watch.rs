@@ -178,7 +178,7 @@ impl Worker {
             }
         }
         self.watch.passing = uses.iter().map(|(range, _)| range.start.page()).collect();
-        self.writes.count_watched(memory.stack());
+        self.writes.count_watched(memory.stack(), self.time);
     }
 
     pub(super) fn end_pass(&mut self, memory: &mut impl Memory) {

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// After so many [watched](super::watch) instructions in one inner section, only its stores are watched, and none on the worker's
-/// stack. There its release then takes whole words: dead frames lie beside almost every local variable.
+/// stack. There its release takes whole the words that it changes from then on: dead frames lie beside almost every local variable.
 const MOST_WATCHED: u64 = 2048;
 const ALL_PAGES: Range<Page> = Page(0)..Page(u64::MAX);
 
@@ -38,6 +38,8 @@ pub(super) struct Section {
     watched: u64,
     /// The pages on which it may have stored to other sections' bytes without changing them, and without being watched.
     unseen: Range<Page>,
+    /// Until when it was watched there too, if ever.
+    seen_until: Option<Stamp>,
     pages: Pages,
 }
 
@@ -99,6 +101,7 @@ impl Writes {
             builds_on_outer: false,
             watched: 0,
             unseen,
+            seen_until: None,
             pages,
         });
     }
@@ -145,13 +148,16 @@ impl Writes {
         }
     }
 
-    pub fn count_watched(&mut self, stack: Range<Page>) {
+    pub fn count_watched(&mut self, stack: Range<Page>, now: Stamp) {
         if self.wants_stores()
             && let Some(innermost) = self.sections.last_mut()
         {
             innermost.watched += 1;
             if innermost.watched == MOST_WATCHED {
-                self.sections.iter_mut().for_each(|section| section.unseen = stack.clone());
+                for section in &mut self.sections {
+                    section.unseen = stack.clone();
+                    section.seen_until.get_or_insert(now);
+                }
             }
         }
     }
@@ -263,8 +269,9 @@ impl Writes {
         }
         let section = self.section(lock).expect("the lock is held");
         let (pages, unseen) = (std::mem::take(&mut section.pages), section.unseen.clone());
+        let seen_until = section.seen_until;
         let opened = pages.keys().copied().collect();
-        let completions = self.completions(&pages, unseen);
+        let completions = self.completions(&pages, unseen, seen_until);
         let is_repeated = |(_, diff): &(&Page, &Shared<PageDiff>)| {
             diff.as_ref().is_some_and(|diff| Arc::strong_count(diff) > 1)
         };
@@ -301,14 +308,15 @@ impl Writes {
         }
     }
 
-    fn completions(&self, pages: &Pages, unseen: Range<Page>) -> Changes {
+    fn completions(&self, pages: &Pages, unseen: Range<Page>, seen_until: Option<Stamp>) -> Changes {
         let mut completions = Changes::default();
         for other in self.sections.iter().filter(|other| !other.pages.is_empty()) {
             for (&page, diff) in pages.range(unseen.clone()) {
                 if let (Some(diff), Some(Some(outer))) = (diff, other.pages.get(&page))
                     && !Arc::ptr_eq(diff, outer)
                 {
-                    completions.add(page, &outer.in_words_of(diff));
+                    let later = seen_until.map(|stamp| diff.stamped_after(stamp));
+                    completions.add(page, &outer.in_words_of(later.as_ref().unwrap_or(diff)));
                 }
             }
         }

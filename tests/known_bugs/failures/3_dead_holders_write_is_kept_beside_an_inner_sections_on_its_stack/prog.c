@@ -1,4 +1,4 @@
-/* A thread has two counts in one word of its stack. It raises one under an outer lock, the other under an inner one too, and dies. */
+/* A thread has two counts in one word of its stack. It raises one under an outer lock, the other late under an inner one, and dies. */
 #include "common.h"
 
 MUTEX(outer);
@@ -21,6 +21,7 @@ static void *work(void *unused) {
     LOCK(&outer);
     counts->of_outer++;
     LOCK(&inner);
+    for (volatile int step = 0; step < 3000; step++) {}
     counts->of_inner++;
     UNLOCK(&inner);
     die();

@@ -3,8 +3,8 @@
 //! It joins the job before the program runs, so that it can be paused from the start, and the system calls of all its
 //! threads are trapped. Only its first thread may use shared memory. The others stand still wherever they are.
 
-use crate::base::context::IS_RANK;
-use crate::base::program::{Routine, Strings, environ, hide_from_children, program};
+use crate::base::context::{IS_RANK, MAIN};
+use crate::base::program::{Routine, Strings, close_missing_input, environ, hide_from_children, program};
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{signals, stop};
@@ -56,6 +56,9 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     }
     super::start();
     crate::stand_ins::install_in_python();
+    if runtime::welcome().worker == MAIN {
+        close_missing_input();
+    }
     // SAFETY: these are the functions that the program would start with.
     unsafe {
         program().constructors.iter().for_each(|construct| construct(count, arguments, environ));

@@ -1,6 +1,6 @@
 //! The last flush of a process's streams, other than `stdout` and `stderr`. Deputies may still be writing to them.
 
-use crate::base::stream_fields::{__fpending, fields, unflushed};
+use crate::base::stream_fields::{count_pending, drop_buffered, fields, unflushed};
 use crate::base::system_call::borrow;
 use crate::remote::descriptors::is_channel;
 use crate::services::output;
@@ -15,10 +15,6 @@ use std::time::Duration;
 /// How long a stream's lock is waited for. Its holder may have halted, and `exit` would not have waited either.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 const LOCK_POLL: Duration = Duration::from_micros(200);
-
-unsafe extern "C" {
-    fn __fpurge(stream: *mut FILE);
-}
 
 fn chosen(is_wanted: impl Fn(c_int) -> bool) -> impl Iterator<Item = *mut FILE> {
     // SAFETY: they are open.
@@ -50,7 +46,7 @@ pub fn flush(is_wanted: impl Fn(c_int) -> bool) {
 /// Drops what has been written to such streams since. In one process, the program would have been gone by then.
 pub fn purge(is_wanted: impl Fn(c_int) -> bool) {
     // SAFETY: they are open.
-    chosen(is_wanted).for_each(|stream| unsafe { __fpurge(stream) });
+    chosen(is_wanted).for_each(|stream| unsafe { drop_buffered(stream) });
 }
 
 /// Has the kernel take what is buffered for pipes and sockets, however slow their readers are. Nobody can wait for those, since
@@ -58,7 +54,7 @@ pub fn purge(is_wanted: impl Fn(c_int) -> bool) {
 pub fn make_room_in_channels() {
     for stream in chosen(is_channel) {
         // SAFETY: it is open.
-        let (channel, pending) = unsafe { (borrow(fields(stream.addr()).descriptor), __fpending(stream)) };
+        let (channel, pending) = unsafe { (borrow(fields(stream.addr()).descriptor), count_pending(stream)) };
         // If that is refused the flush may block, and the job fails unless it ends in time.
         if let Ok(size) = fcntl_getpipe_size(channel) {
             _ = fcntl_setpipe_size(channel, size + pending + PAGE_SIZE);

@@ -24,7 +24,8 @@ use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_dep
 use crate::base::errors::last_error;
 use crate::base::neighbours::neighbours;
 use crate::base::stream_fields::{
-    __fpending, ARE_REDIRECTED, UNKNOWN_OFFSET, buffered, fields, note_failure, stderr, stdout,
+    ARE_REDIRECTED, UNKNOWN_OFFSET, buffered, count_pending, drop_buffered, fields, note_failure, stderr,
+    stdout,
 };
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::system_calls::Deed;
@@ -48,10 +49,6 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
-
-unsafe extern "C" {
-    fn __fpurge(stream: *mut FILE);
-}
 
 /// The buffers in front of the two descriptors, by address.
 struct Streams {
@@ -252,7 +249,7 @@ pub fn flush_streams() {
 fn flush_stream(index: usize) {
     let stream = streams().files[index] as *mut FILE;
     // SAFETY: the standard streams last as long as the process.
-    if unsafe { __fpending(stream) > 0 && next!(fn fflush(*mut FILE) -> c_int)(stream) != 0 } {
+    if unsafe { count_pending(stream) > 0 && next!(fn fflush(*mut FILE) -> c_int)(stream) != 0 } {
         owe(index, last_error());
     }
 }
@@ -397,7 +394,7 @@ fn take_finished(buffered: &[u8]) {
         line.finished = line.len();
         // SAFETY: the standard streams last as long as the process, and libc is not using this one.
         unsafe {
-            __fpurge(streams().files[0] as _);
+            drop_buffered(streams().files[0] as _);
             // The offset that it remembers after a seek would not count these bytes.
             fields(streams().files[0]).offset = UNKNOWN_OFFSET;
         }
@@ -445,7 +442,7 @@ pub fn flush_for_good() {
         // SAFETY: the standard streams last as long as the process.
         unsafe {
             if buffered(stream).as_ptr_range().contains(&(SENDING_FROM.load(Relaxed) as _)) {
-                __fpurge(stream);
+                drop_buffered(stream);
             }
         }
         flush_stream(index);

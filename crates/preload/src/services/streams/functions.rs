@@ -2,7 +2,7 @@
 
 use super::proxy::{self, is_foreign};
 use super::visit::{Operation, open};
-use super::{AT_END, FAILED, buffers, fields, retired, standard_input};
+use super::{AT_END, FAILED, buffers, count_pending, drop_buffered, fields, retired, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::neighbours;
@@ -207,6 +207,11 @@ interposers! {
         descriptors::with_owners(attempt).unwrap_or_else(|| (fail(libc::EBADF), std::ptr::null_mut()).1)
     };
     fn [tmpfile, tmpfile64]() -> *mut FILE as real => opening(|| real());
+    fn [__fpending](stream: *mut FILE) -> usize => {
+        // A stream whose owner has died has nothing left to write, and the next call on it fails.
+        if is_foreign(stream) { visit(stream, Operation::CountPending).unwrap_or(0) as usize } else { count_pending(stream) }
+    };
+    fn [__fpurge](stream: *mut FILE) => if is_foreign(stream) { _ = visit(stream, Operation::Purge) } else { drop_buffered(stream) };
     /// The flags of `stdin` are always there, so no fault says that its proxy must be built.
     fn [feof, feof_unlocked, ferror, ferror_unlocked, clearerr, clearerr_unlocked, getc, fgetc, _IO_getc, __uflow](stream: *mut FILE)
         -> c_int as real => (catch_up(stream), real(stream)).1;

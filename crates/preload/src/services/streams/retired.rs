@@ -22,7 +22,7 @@ pub(super) fn unflushed_files() -> Vec<c_int> {
     let mut files = Vec::new();
     pages::for_each(|stream| {
         // SAFETY: it is open for as long as it has its page, and these words are only read.
-        let (descriptor, pending) = unsafe { (fields(stream.addr()).descriptor, __fpending(stream)) };
+        let (descriptor, pending) = unsafe { (fields(stream.addr()).descriptor, count_pending(stream)) };
         if pending > 0 && descriptor >= 0 && regular(descriptor).is_some() {
             files.push(descriptor);
         }
@@ -58,7 +58,11 @@ pub(super) unsafe fn write_through(stream: *mut FILE) {
 
 unsafe fn flush_pending(stream: *mut FILE) -> Result<(), c_int> {
     // SAFETY: the caller has it open, and locked.
-    if unsafe { __fpending(stream) == 0 || libc::fflush(stream) == 0 } { Ok(()) } else { Err(last_error()) }
+    if unsafe { count_pending(stream) == 0 || libc::fflush(stream) == 0 } {
+        Ok(())
+    } else {
+        Err(last_error())
+    }
 }
 
 fn owe(stream: usize, error: c_int) {

@@ -61,6 +61,10 @@ pub enum Operation {
     Tell,
     /// `setvbuf`, with the size of the buffer if the program has offered one.
     Buffer(c_int, Option<usize>),
+    /// `__fpending`.
+    CountPending,
+    /// `__fpurge`.
+    Purge,
     Flush,
     Close,
     /// The same for a stream of `popen`.
@@ -154,7 +158,7 @@ impl Visit {
             }
             fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
             self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
-            let due = __fpending(stream) + written.len();
+            let due = count_pending(stream) + written.len();
             let place = (self.is_mapped && due > 0).then(|| place_of(stream, due as u64)).flatten();
             // When a line is flushed and that fails, `fwrite` only marks the stream, where `fputs` would fail.
             let failed_before = fields(self.stream).flags & FAILED;
@@ -181,7 +185,8 @@ impl Visit {
                 fields(self.stream).orientation = 0;
             }
             let flags = if closes { 0 } else { fields(self.stream).flags };
-            let flushed = place.filter(|_| closes || __fpending(stream) < due);
+            let is_purged = self.operation == Operation::Purge;
+            let flushed = place.filter(|_| closes || !is_purged && count_pending(stream) < due);
             if self.keeps_lock && !closes {
                 LOCKED.with_borrow_mut(|locked| locked.0.insert(self.stream));
             } else if !closes {
@@ -218,7 +223,7 @@ unsafe fn lock_interruptibly(stream: *mut FILE) -> bool {
 unsafe fn place_of(stream: *mut FILE, count: u64) -> Option<Written> {
     // SAFETY: the caller has it open.
     let (descriptor, position, pending) =
-        unsafe { (fields(stream.addr()).descriptor, libc::ftello(stream), __fpending(stream)) };
+        unsafe { (fields(stream.addr()).descriptor, libc::ftello(stream), count_pending(stream)) };
     let status = descriptors::regular(descriptor)?;
     let appends = fcntl_getfl(borrow(descriptor)).ok()?.contains(OFlags::APPEND);
     let start = u64::try_from(if appends { status.st_size } else { position - pending as i64 }).ok()?;
@@ -243,6 +248,8 @@ impl Operation {
                 Self::Tell => libc::ftello(stream),
                 Self::Seek(offset, from) => libc::fseeko(stream, offset, from).into(),
                 Self::Buffer(mode, size) => set_own_buffer(stream, mode, size).into(),
+                Self::CountPending => count_pending(stream) as i64,
+                Self::Purge => (drop_buffered(stream), 0).1,
                 Self::Flush => libc::fflush(stream).into(),
                 Self::Close => libc::fclose(stream).into(),
                 Self::ClosePipe => libc::pclose(stream).into(),
