@@ -359,6 +359,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [A returning command, or the next of a loop](1371-a-returning-command-or-the-next.md)
 - [Whose SIGTERM it is](1372-whose-sigterm.md)
 - [Output that stays a file](1373-output-that-stays-a-file.md)
+- [Lending the output's file](2310-lending-the-outputs-file.md)
 - [Pipelines under Slurm, and readers that stall](1374-pipelines-under-slurm.md)
 - [Counting libraries as libc does](1380-counting-libraries-as-libc-does.md)
 - [The main job by default](1381-the-main-job-by-default.md)

@@ -1,4 +1,5 @@
 /* Treats its standard output as seismic filters do, in the way that its argument names. */
+#include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -97,6 +98,18 @@ int main(int count, char **arguments) {
         fseek(stdout, 0, SEEK_END), print_traces(1000), fflush(stdout);
         for (long at = 0; at < 22000000; at += 1000000)
             if (pwrite(1, "x", 1, at) != 1) return 1;
+    } else if (!strcmp(way, "marks")) {
+        int output = open("/proc/self/fd/1", O_RDONLY), marks = 0;
+        long middle = 20 << 20;
+        if (pwrite(1, "a", 1, middle) != 1 || pwrite(1, "a", 1, 2 * middle) != 1) return 1;
+        while (marks < 1000000 && pread(output, line, 1, middle) == 1 && *line)
+            if (pwrite(1, "X", 1, middle + ++marks) != 1 || usleep(20)) return 1;
+        fprintf(stderr, "%d\n", marks);
+    } else if (!strcmp(way, "zeroes")) {
+        print_traces(2), rest();
+        return pwrite(1, "", 1, 0) != 1 || pwrite(1, &(int){7}, 4, 5) != 4;
+    } else if (!strcmp(way, "duplicate")) {
+        dprintf(3, "begun\n"), print_traces(2), rest(), dprintf(3, "ended\n"), print_traces(1);
     } else if (!strcmp(way, "alternate")) {
         run_elsewhere(alternate);
     } else if (!strcmp(way, "review")) {

@@ -8,6 +8,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 /// How its name begins.
 pub const NAME: &str = "spooled-output-";
+/// The size of a huge page, so that a freed piece is a hole whatever backs the file.
+pub const PIECE_BYTES: u64 = 2 << 20;
 /// The most that is kept for a program that seeks.
 pub const MAX_KEPT_BYTES: u64 = 256 << 20;
 /// The program waits while a spool holds more than this.

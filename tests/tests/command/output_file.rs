@@ -39,13 +39,77 @@ fn it_may_fill_its_header_in_last_or_write_backwards() {
 }
 
 #[test]
+fn or_put_zeroes_into_its_scripts_heading() {
+    in_every_mode(
+        "for it in '' \"$run\"; do (echo rows=????; $it ./filter zeroes) > out${it:+2}; done; cmp out out2",
+    );
+}
+
+#[test]
 fn so_may_a_single_rank() {
     in_every_mode("./filter header > native; ${run%--} --ranks 1 -- ./filter header > out; cmp native out");
+}
+
+fn with_seeker() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/ranks/seeker.c", &["-llockclock"]);
+    sandbox
+}
+
+#[test]
+fn so_may_several_ranks() {
+    let sandbox = with_seeker();
+    let script = "(echo before; ./lockclock run --ranks 2 -- ./seeker header; echo after) > out; cat out";
+    assert_eq!(sandbox.shell(script).finish().stdout, "Before\nn=18\none\ntwo\nafter\n");
+}
+
+#[test]
+fn ranks_that_only_ask_where_they_are_keep_their_lines_whole() {
+    let sandbox = with_seeker();
+    for mode in ["", RESTART, "--tag-output"] {
+        let check = "[ $(wc -l < out) = 1500 ]; [ $(sort -u out | wc -l) = 3 ]";
+        sandbox
+            .shell(&format!("./lockclock run {mode} --ranks 3 -- ./seeker ask > out; {check}"))
+            .finish()
+            .success();
+    }
+}
+
+#[test]
+fn a_ranks_seek_that_cannot_be_made_stops_the_job() {
+    let sandbox = with_seeker();
+    let far =
+        [RESTART, REMOTE, "--tag-output"].into_iter().flat_map(|mode| [(mode, "rewind"), (mode, "pwrite")]);
+    for (mode, way) in far.chain([("", "overtaken"), ("--on-failure continue", "overtaken")]) {
+        let run = format!("./lockclock run {mode} --ranks 2 -- ./seeker {way} > out");
+        let finished = remote_shell(&sandbox, &run).finish();
+        assert!(
+            finished.status.code() == Some(70) && finished.stderr.contains("to seek"),
+            "{run}: {finished:?}"
+        );
+        assert!(!fs::read_to_string(sandbox.path("out")).unwrap().contains('X'), "{run}");
+    }
 }
 
 #[test]
 fn so_may_a_child() {
     in_every_mode("./filter header > native; $run ./filter './filter header' > out; cmp native out");
+}
+
+#[test]
+fn a_childs_overwrite_is_made_or_stops_the_job_though_its_piece_is_being_freed() {
+    let sandbox = with_filter();
+    for _ in 0..3 {
+        let finished =
+            sandbox.shell(&format!("./lockclock run {RESTART} -- ./filter './filter marks' > out")).finish();
+        if !(finished.status.code() == Some(70) && finished.stderr.contains("too far back")) {
+            let kept = fs::read(sandbox.path("out")).unwrap().into_iter().filter(|&it| it == b'X').count();
+            assert!(
+                finished.status.success() && finished.stderr.lines().any(|it| it == kept.to_string()),
+                "{kept}: {finished:?}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -135,6 +199,21 @@ fn though_the_file_takes_the_errors_too() {
         job.finish().success();
         let compare = "grep -q ready out; grep -q 'going back' out; sed -zE 's/(ready|lockclock: [^\\n]*)\\n//g' out | cmp native";
         sandbox.shell(compare).finish().success();
+    }
+}
+
+#[test]
+fn though_it_overwrites_the_scripts_heading_or_writes_to_the_scripts_duplicate() {
+    for (mode, way) in [("", "zeroes"), ("", "duplicate"), ("--ranks 1", "duplicate")] {
+        let sandbox = with_filter();
+        let script = |run: &str| format!("exec > out 3>&1; echo rows=????; exec {run} ./filter {way}");
+        sandbox.shell(&format!("({}); mv out native; touch hold", script(""))).finish().success();
+        let options = format!("{RESTART} {mode} --checkpoint-every 200ms --name {}", sandbox.job_name());
+        let job = sandbox.shell(&script(&format!("./lockclock run {options} --")));
+        job.eventually("a checkpoint", || {
+            fs::metadata(sandbox.path("out")).ok().filter(|it| it.len() > 20_000)
+        });
+        assert_outlives_mains_node(&sandbox, job);
     }
 }
 

@@ -3,10 +3,12 @@
 use super::pipeline::{PipedFile, written_file};
 use super::shape::{Shape, is_one_place};
 use lockclock_node::seal::fingerprint;
+use lockclock_sys::descriptor::duplicates_of_output;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, IsTerminal};
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -30,6 +32,8 @@ pub struct Ends {
     /// How its own output is, if that is a file. One that takes errors too is a log until the program seeks, since those wait
     /// for no checkpoint.
     pub output_shape: Option<Shape>,
+    /// The other descriptors of that file which workers would inherit, as after `3>&1`.
+    pub duplicates: Vec<RawFd>,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -42,8 +46,8 @@ pub struct Ends {
 }
 
 impl Ends {
-    /// The job `adjourns` if SIGTERM has it take a last checkpoint.
-    pub fn own(adjourns: bool) -> Self {
+    /// The job `adjourns` if SIGTERM has it take a last checkpoint. What the command has open `is_inherited`, except over ssh.
+    pub fn own(adjourns: bool, is_inherited: bool) -> Self {
         let kind = rustix::fs::fstat(io::stdout()).map(|it| rustix::fs::FileType::from_raw_mode(it.st_mode));
         let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"]
             .into_iter()
@@ -63,12 +67,13 @@ impl Ends {
             written_file(printer.map_or("self".into(), |pid| pid.to_string()), 1).unzip();
         let is_indirect = is_piped && output_file.is_none();
         let sources = [std::process::id()].into_iter().chain(printer);
-        let mut output_shape = Shape::own();
+        let mut output_shape = Shape::own_with_tail();
         output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
         Self {
             output_file,
             is_indirect,
             piped_file: sources.filter(|_| is_indirect && adjourns).find_map(PipedFile::after),
+            duplicates: duplicates_of_output().filter(|_| is_inherited && output_shape.is_some()).collect(),
             output_shape,
             is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),

@@ -9,6 +9,7 @@ pub mod hand_overs;
 pub mod kernel_locks;
 mod locked_files;
 mod messages;
+pub mod output_file;
 pub mod rebind;
 mod signals;
 mod stage;
@@ -46,7 +47,7 @@ macro_rules! next {
 }
 
 /// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`]. Two expressions and an arrow may
-/// come first, to be run before and after each call.
+/// come first, to be run before and after each call. With only the first of those, each line ends in `=` and a closure that amends its result.
 ///
 /// ```text
 /// staged! { fn [read, __read](fd: c_int, buffer: *mut c_void => Fills(count), count: usize) -> isize; }
@@ -54,13 +55,17 @@ macro_rules! next {
 #[macro_export]
 macro_rules! staged {
     ($(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
-        $($($crate::staged!(@one $name $parameters $result, (), ());)+)*
+        $($($crate::staged!(@one $name $parameters $result, (), (), ::std::convert::identity);)+)*
+    };
+    ($before:expr => $(fn [$($name:ident),+] $parameters:tt -> $result:ty = $amend:expr;)*) => {
+        $($($crate::staged!(@one $name $parameters $result, $before, (), $amend);)+)*
     };
     ($before:expr, $after:expr => $(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
-        $($($crate::staged!(@one $name $parameters $result, $before, $after);)+)*
+        $($($crate::staged!(@one $name $parameters $result, $before, $after, ::std::convert::identity);)+)*
     };
-    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, $before:expr, $after:expr) => {
+    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, $before:expr, $after:expr, $amend:expr) => {
         #[unsafe(no_mangle)]
+        #[allow(unused_imports, unused_mut, reason = "a function may take no pointer")]
         #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
         unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
             use $crate::interpose::Use::*;
@@ -68,8 +73,9 @@ macro_rules! staged {
             let mut stage = $crate::interpose::Stage::default();
             // SAFETY: the caller owes libc's function pointers that are good for these uses.
             unsafe {
+                let amend = $amend;
                 if $crate::interpose::IS_STAGED_BELOW.get() {
-                    return real($($parameter),*);
+                    return amend(real($($parameter),*));
                 }
                 let () = $before;
                 let result = real($({
@@ -78,7 +84,7 @@ macro_rules! staged {
                 }),*);
                 stage.finish(result as isize);
                 let () = $after;
-                result
+                amend(result)
             }
         }
     };

@@ -17,6 +17,7 @@ use std::sync::Mutex;
 pub(super) fn ensure() {
     if RUNTIME.get().is_none() {
         privately(|| RUNTIME.get_or_init(join));
+        privately(crate::interpose::output_file::start);
     }
 }
 

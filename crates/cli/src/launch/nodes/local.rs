@@ -17,6 +17,7 @@ use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
+use lockclock_sys::hidden_file::Reach;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -142,11 +143,11 @@ impl Local {
             audience: audience.clone(),
         };
         let tags = Arc::<Tags>::default();
-        let [out, err] = local.open_streams(style, &tags)?;
+        let [out, err] = local.open_streams(&style, &tags)?;
         let mut input = if slots.start == 0 { Some(input) } else { None };
         for slot in slots.map(Slot) {
             let (ours, theirs) = UnixStream::pair()?;
-            let mut command = node_command(slot, theirs, program)?;
+            let mut command = node_command(slot, theirs, program, style.duplicates.clone())?;
             command.env_clear().envs(environment.iter().cloned());
             command
                 .stdin(input.take().unwrap_or(Stdio::null()))
@@ -164,11 +165,11 @@ impl Local {
     }
 
     /// Gives the workers' standard output and error.
-    fn open_streams(&mut self, style: Style, tags: &Arc<Tags>) -> std::io::Result<[OwnedFd; 2]> {
-        let out = match style.file {
+    fn open_streams(&mut self, style: &Style, tags: &Arc<Tags>) -> std::io::Result<[OwnedFd; 2]> {
+        let out = match &style.file {
             Some(_) if self.audience.is_own_streams() => std::io::stdout().as_fd().try_clone_to_owned()?,
             Some(shape) => {
-                let shape = if self.first == 0 { shape } else { Shape::ELSEWHERE };
+                let shape = if self.first == 0 { shape.clone() } else { Shape::ELSEWHERE };
                 let (spool, end) = Spool::start(shape, self.audience.clone())?;
                 self.spool = Some(spool);
                 end
@@ -179,14 +180,17 @@ impl Local {
         Ok([out, err])
     }
 
-    fn gather(&mut self, stream: Stream, style: Style, tags: &Arc<Tags>) -> std::io::Result<OwnedFd> {
+    fn gather(&mut self, stream: Stream, style: &Style, tags: &Arc<Tags>) -> std::io::Result<OwnedFd> {
         let (shown, flushed) = (self.audience.clone(), self.audience.clone());
         let (show, flushed) = (move |bytes: &[u8]| shown.show(stream, bytes), move || flushed.note_flushed());
-        let style = Style { redraws: style.redraws || stream == Stream::Err, ..style };
+        let style = Style { redraws: style.redraws || stream == Stream::Err, ..style.clone() };
         let (end, bell, gatherer) = if style.is_piped {
             pipes::gather(show, flushed)?
         } else {
-            let (socket, gatherer) = output::gather(style, tags.clone(), show, flushed)?;
+            let is_near = self.audience.is_own_streams() && !style.tagged && Shape::own().is_some();
+            let reach = if is_near { Reach::Near } else { Reach::Far };
+            let hidden = (stream == Stream::Out && style.ends_in_file).then_some(reach);
+            let (socket, gatherer) = output::gather(style, hidden, tags.clone(), show, flushed)?;
             (socket.try_clone()?.into(), socket.into(), gatherer)
         };
         if stream == Stream::Out {
@@ -288,7 +292,13 @@ impl Local {
     }
 }
 
-fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std::io::Result<Command> {
+/// The `duplicates` are inherited descriptors, in whose place it gets its standard output.
+fn node_command(
+    slot: Slot,
+    connection: UnixStream,
+    program: &[OsString],
+    duplicates: Vec<RawFd>,
+) -> std::io::Result<Command> {
     // If lockclock has been installed again, its path may lead to another build, or to nothing.
     let path = own_path()?;
     let mut command = Command::new(if path == std::env::current_exe()? {
@@ -300,6 +310,10 @@ fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std
     command.args(["node", &slot.0.to_string(), &connection.as_raw_fd().to_string(), "--"]).args(program);
     let prepare = move || {
         fcntl_setfd(&connection, FdFlags::empty())?;
+        // SAFETY: nothing in this process owns those.
+        if duplicates.iter().any(|&it| unsafe { libc::dup2(libc::STDOUT_FILENO, it) } < 0) {
+            return Err(std::io::Error::last_os_error());
+        }
         // A node leaves by itself when its connection closes, but a stopped one must first be woken.
         Ok(process::set_parent_process_death_signal(Some(Signal::CONT))?)
     };

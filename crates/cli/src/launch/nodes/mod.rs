@@ -1,10 +1,12 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
+pub mod backlog;
 pub mod console;
 pub mod layout;
 pub mod leftovers;
 pub mod local;
 pub mod output;
+mod pieces;
 mod pipes;
 pub mod relay;
 pub mod rewrites;
@@ -89,9 +91,15 @@ pub fn start(
 /// How a job's output is treated, if its two streams are kept apart.
 pub fn style(setting: &Setting) -> Style {
     let whole_lines = matches!(setting.job.mode, Mode::Ranks(2..));
-    let file = if setting.checkpoints.is_some() { setting.ends.output_shape } else { Shape::own() };
+    let file = if setting.checkpoints.is_some() {
+        setting.ends.output_shape.clone()
+    } else {
+        Shape::own_with_tail()
+    };
     Style {
+        ends_in_file: file.is_some() || console::is_file(),
         file: file.filter(|_| !whole_lines && !setting.tags_output),
+        duplicates: setting.ends.duplicates.clone(),
         whole_lines,
         tagged: setting.tags_output,
         merged: false,
@@ -111,8 +119,8 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
         statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
     let mut files: String =
         ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
-    let is_made_log =
-        setting.ends.output_shape.is_some_and(|it| it.is_log) && Shape::own().is_some_and(|it| !it.is_log);
+    let is_made_log = setting.ends.output_shape.as_ref().is_some_and(|it| it.is_log)
+        && Shape::own().is_some_and(|it| !it.is_log);
     files.extend(is_made_log.then_some(MADE_A_LOG));
     let own = || {
         env::vars_os()

@@ -5,15 +5,17 @@
 //!
 //! Why it is safe. At each checkpoint and at the end, every piece is either compared with its copy, or is a hole. One that has been
 //! freed and is no hole stops the job. The program locks the spool before it seeks, and pieces are freed under that lock.
+//! A child takes no lock, so a piece is compared as it was [when it was freed](pieces::take).
 //! A restored spool says neither how far it had been shown nor which holes were kept, so each checkpoint records that in a [`Rewrite`].
 
 use super::output::Stream;
+use super::pieces;
 use super::sink::Sink;
 use crate::launch::shape::Shape;
 use lockclock_node::seal::random;
 use lockclock_protocol::restart::Rewrite;
-use lockclock_sys::spool::{MAX_KEPT_BYTES, NAME, extents, path_of};
-use rustix::fs::{FallocateFlags, FlockOperation, MemfdFlags, OFlags, fallocate, flock, memfd_create};
+use lockclock_sys::spool::{MAX_KEPT_BYTES, NAME, PIECE_BYTES, extents, path_of};
+use rustix::fs::{FlockOperation, MemfdFlags, OFlags, flock, memfd_create};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -24,8 +26,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-/// The size of a huge page, so that a freed piece is a hole whatever backs the file.
-const PIECE_BYTES: u64 = 2 << 20;
 /// The first piece and the last two.
 const ALWAYS_KEPT: usize = 3;
 /// How often the spool's length is looked at. The kernel announces no write to such a file.
@@ -51,7 +51,7 @@ struct Mirror {
     /// The workers' descriptor.
     writer: Option<File>,
     is_log: bool,
-    /// What the file had before the job is not known, and zeroes stand for it.
+    /// How far zeroes stand for what the file had before the job, if that could not be read.
     first_length: u64,
     /// How far it has been shown.
     shown: u64,
@@ -67,7 +67,7 @@ struct Mirror {
 impl Spool {
     /// Gives the workers' descriptor too.
     pub fn start(
-        Shape { length, is_log }: Shape,
+        Shape { length, is_log, tail }: Shape,
         audience: Arc<dyn Sink>,
     ) -> io::Result<(Arc<Self>, OwnedFd)> {
         let name = format!("{NAME}{:016x}", u64::from_le_bytes(random()));
@@ -75,7 +75,7 @@ impl Spool {
         file.set_len(length)?;
         let mut writer = File::options().write(true).append(is_log).open(path_of(file.as_fd()))?;
         writer.seek(SeekFrom::End(0))?;
-        let mirror = Mirror {
+        let mut mirror = Mirror {
             stage: if audience.revives_main() { Stage::Restoring } else { Stage::Open },
             writer: Some(writer.try_clone()?),
             is_log,
@@ -86,6 +86,11 @@ impl Spool {
             has_sought: false,
             has_reported: false,
         };
+        if let Some(tail) = tail.filter(|_| mirror.stage == Stage::Open) {
+            (mirror.shown, mirror.first_length) = (length - tail.len() as u64, 0);
+            file.write_all_at(&tail, mirror.shown)?;
+            mirror.extend(&tail);
+        }
         let spool = Arc::new(Self { file, mirror: mirror.into(), audience });
         let watched = spool.clone();
         lockclock_sys::tasks::spawn("spool", move || {
@@ -203,35 +208,14 @@ impl Spool {
         let most = if mirror.has_sought { (MAX_KEPT_BYTES / PIECE_BYTES) as usize } else { ALWAYS_KEPT };
         while mirror.copies.len() > most {
             let start = *mirror.copies.keys().nth(1).expect("there are several");
-            self.compare(mirror, start)?;
-            fallocate(
-                &self.file,
-                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-                start,
-                PIECE_BYTES,
-            )?;
+            if mirror.is_log {
+                pieces::free(&self.file, start)?;
+            } else {
+                mirror.compare(start, pieces::take(&self.file, start)?)?;
+            }
             mirror.copies.remove(&start);
         }
         Ok(flock(&self.file, FlockOperation::Unlock)?)
-    }
-
-    fn compare(&self, mirror: &mut Mirror, start: u64) -> io::Result<()> {
-        let copy = mirror.copies.get_mut(&start).expect("it is kept");
-        let now = self.read(start..start + copy.len() as u64)?;
-        if now != *copy && !mirror.is_log {
-            let mut changed = (0..now.len()).filter(|&at| now[at] != copy[at]);
-            let first = changed.next().expect("they differ");
-            let bytes = now[first..=changed.next_back().unwrap_or(first)].to_vec();
-            let offset = start + first as u64;
-            if bytes.iter().zip(offset..mirror.first_length).any(|(&byte, _)| byte == 0) {
-                return Err(io::Error::other(format!(
-                    "what its file had before the job has been overwritten from byte {offset} on; open that file by name"
-                )));
-            }
-            mirror.found.patches.push((offset, bytes.into()));
-            *copy = now;
-        }
-        Ok(())
     }
 
     /// The offsets of the pieces below `end` that are no holes.
@@ -255,9 +239,9 @@ impl Spool {
                 "it has been overwritten from about byte {start} on, which is too far back; open its file by name"
             )));
         }
-        Vec::from_iter(mirror.copies.keys().copied())
-            .into_iter()
-            .try_for_each(|it| self.compare(mirror, it))?;
+        for start in Vec::from_iter(mirror.copies.keys().copied()) {
+            mirror.compare(start, self.read(start..start + mirror.copies[&start].len() as u64)?)?;
+        }
         let final_length = is_last.then_some(self.file.metadata()?.len().min(mirror.shown));
         self.lock(mirror);
         flock(&self.file, FlockOperation::Unlock)?;
@@ -285,6 +269,26 @@ impl AsFd for Spool {
 }
 
 impl Mirror {
+    /// Notes how a piece that is kept has changed.
+    fn compare(&mut self, start: u64, mut now: Vec<u8>) -> io::Result<()> {
+        let copy = self.copies.get_mut(&start).expect("it is kept");
+        now.truncate(copy.len());
+        if now != *copy && !self.is_log {
+            let mut changed = (0..now.len()).filter(|&at| now[at] != copy[at]);
+            let first = changed.next().expect("they differ");
+            let bytes = now[first..=changed.next_back().unwrap_or(first)].to_vec();
+            let offset = start + first as u64;
+            if bytes.iter().zip(offset..self.first_length).any(|(&byte, _)| byte == 0) {
+                return Err(io::Error::other(format!(
+                    "what its file had before the job has been overwritten from byte {offset} on; open that file by name"
+                )));
+            }
+            self.found.patches.push((offset, bytes.into()));
+            *copy = now;
+        }
+        Ok(())
+    }
+
     /// Counts the next bytes as shown. Afterwards the piece in which they end has a copy.
     fn extend(&mut self, mut bytes: &[u8]) {
         while let within = self.shown % PIECE_BYTES

@@ -199,7 +199,7 @@ impl Remote {
                 name: setting.name.clone(),
                 slots: slots.clone(),
                 program: setting.program.clone(),
-                style,
+                style: style.clone(),
                 surroundings: surroundings.clone(),
                 has_readable_input,
                 has_null_input: stdin::is_null(),

@@ -66,7 +66,7 @@ use std::sync::{Arc, mpsc};
 /// Runs a job that restarts.
 pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome> {
     let _claim = setting.fix_port()?;
-    setting.ends.output_shape.inspect(|it| super::nodes::layout::keep(it.length));
+    setting.ends.output_shape.as_ref().inspect(|it| super::nodes::layout::keep(it.length));
     if setting.ends.is_slurms {
         relay::find_early();
     }
