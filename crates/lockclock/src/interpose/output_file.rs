@@ -20,8 +20,16 @@ static HAS_TOLD: AtomicBool = AtomicBool::new(false);
 /// libc's methods behind `fseek` and `ftell`, for streams of bytes and of wide characters.
 static REAL_SEEKOFFS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
 
-/// To be called when the process has joined its job.
-pub(crate) fn start() {
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = {
+    extern "C" fn await_joining() {
+        runtime::after_joining(start);
+    }
+    await_joining
+};
+
+fn start() {
     if runtime::welcome().job.mode == Mode::Threads || Reach::behind(rustix::stdio::stdout()).is_none() {
         return;
     }
