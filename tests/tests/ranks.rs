@@ -2,6 +2,8 @@
 
 #[path = "ranks/beside_sections.rs"]
 mod beside_sections;
+#[path = "ranks/guests.rs"]
+mod guests;
 #[path = "ranks/hand_overs.rs"]
 mod hand_overs;
 #[path = "ranks/late_grants.rs"]
@@ -241,6 +243,14 @@ fn a_rust_ranks_handler_may_use_a_private_atomic_with_all_signals_blocked() {
 }
 
 #[test]
+fn a_handler_may_touch_a_region_in_a_rust_ranks_new_thread() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/threads_handler_in_rust");
+    let finished = sandbox.run("run --nodes 2 --ranks 2 -- ./threads_handler_in_rust");
+    assert_eq!(finished.success(), "RIGHT both have ticked\n");
+}
+
+#[test]
 fn a_rank_can_run_more_initialisers_than_sixteen_bits_count() {
     let options = "--nodes 1 --run-ahead --ranks 1";
     run("once", "one_word_serves_many_initialisers 65540", options, MECHANISMS[0]).success();
@@ -261,6 +271,15 @@ fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
         assert_eq!(run("lives", case, &options, MECHANISMS[0]).success(), "ok\n".repeat(2));
         let complaint = run("lives", &format!("{case} 1"), &options, MECHANISMS[1]).failure();
         assert!(complaint.contains("another has exited while it held that"), "{complaint}");
+    }
+}
+
+#[test]
+fn a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends() {
+    let case = "a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends";
+    for options in ["", "--on-failure continue", "--on-failure restart", "--consistency auto"] {
+        let options = format!("--nodes 3 --ranks 8 --link 2ms {options}");
+        assert_eq!(run("lives", case, &options, MECHANISMS[0]).success(), "ok\n".repeat(8));
     }
 }
 
