@@ -1,4 +1,5 @@
 /* Treats its standard output as seismic filters do, in the way that its argument names. */
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -21,6 +22,12 @@ static void *describe(void *unused) {
 }
 
 static void *idle(void *unused) { return unused; }
+
+static int other;
+
+static void *amend(void *unused) { return (void *)pwrite(other, "1", 1, 5); }
+
+static void *cut(void *unused) { return (void *)(long)ftruncate(other, 3); }
 
 static void *alternate(void *unused) {
     for (int record = 0; record < 100; record++) {
@@ -105,6 +112,17 @@ int main(int count, char **arguments) {
         while (marks < 1000000 && pread(output, line, 1, middle) == 1 && *line)
             if (pwrite(1, "X", 1, middle + ++marks) != 1 || usleep(20)) return 1;
         fprintf(stderr, "%d\n", marks);
+    } else if (!strcmp(way, "amends")) {
+        other = dup(1), puts("rows=?"), fflush(stdout);
+        count > 2 ? run_elsewhere(amend) : amend(NULL);
+    } else if (!strcmp(way, "appends")) {
+        struct stat shown;
+        puts("rows=?"), fflush(stdout), stat("out", &shown);
+        return pwrite(1, "1", 1, 5) != 1 || fputs("end\n", fdopen(dup(1), "a")) < 0;
+    } else if (!strcmp(way, "cuts")) {
+        other = dup(1), puts("rows=?"), fflush(stdout), run_elsewhere(cut);
+    } else if (!strcmp(way, "reserves")) {
+        fallocate(1, FALLOC_FL_KEEP_SIZE, 0, 330 << 20), puts("done");
     } else if (!strcmp(way, "zeroes")) {
         print_traces(2), rest();
         return pwrite(1, "", 1, 0) != 1 || pwrite(1, &(int){7}, 4, 5) != 4;

@@ -160,6 +160,44 @@ fn fortrans_threads_print_there_in_turn() {
     }
 }
 
+#[test]
+fn a_fortran_unit_on_dev_stdout_follows_the_earlier_output() {
+    if !lockclock_tests::installed(&["gfortran"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/named_unit.f90", &[]);
+    let run = format!("(echo before; ./lockclock run {RESTART} -- ./named_unit)");
+    let finished = sandbox.shell(&format!("{run} > out; {run} >> out; cat out")).finish();
+    assert_eq!(finished.stdout, "before\none\ntwo\nthree\n".repeat(2), "{finished:?}");
+}
+
+#[test]
+fn an_overwrite_is_made_in_a_file_that_takes_the_errors_too() {
+    let sandbox = with_filter();
+    for (way, wanted) in
+        [("amends", "rows=1\n"), ("amends elsewhere", "rows=1\n"), ("appends", "rows=1\nend\n")]
+    {
+        let script =
+            format!("./lockclock run {RESTART} -- ./filter {way} > out 2>&1; grep -v ^lockclock: out");
+        assert_eq!(sandbox.shell(&script).finish().stdout, wanted, "{way}");
+    }
+}
+
+#[test]
+fn a_threads_cut_of_a_log_by_a_duplicate_stops_the_job() {
+    let sandbox = with_filter();
+    let finished = sandbox.shell(&format!("./lockclock run {RESTART} -- ./filter cuts >> out")).finish();
+    assert!(finished.status.code() == Some(70) && finished.stderr.contains("appended to"), "{finished:?}");
+}
+
+#[test]
+fn a_program_may_reserve_more_than_the_spool_holds() {
+    let sandbox = with_filter();
+    let script = format!("./lockclock run {RESTART} -- ./filter reserves > out; cat out");
+    assert_eq!(sandbox.shell(&script).finish().stdout, "done\n");
+}
+
 /// Returns once a checkpoint has all that the filter prints before it rests.
 fn start_resting(sandbox: &Sandbox, options: &str, way: &str, length: u64) -> Running {
     sandbox.shell(&format!("./filter {way} > native; touch hold")).finish().success();

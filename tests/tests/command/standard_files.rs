@@ -79,10 +79,14 @@ fn cutting_an_output_that_is_appended_to_stops_the_job() {
 }
 
 #[test]
-fn so_does_filling_in_two_fields_of_what_the_script_has_printed() {
+fn so_does_filling_in_two_fields_of_what_the_script_has_printed_if_that_cannot_be_read() {
     let sandbox = with_program();
     let run = "./lockclock run --on-failure restart -- ./closed_streams fills_in";
-    let finished = sandbox.shell(&format!("{{ echo '?x?'; {run}; }} < /dev/null > out")).finish();
+    sandbox.shell(&format!("{{ echo '?x?'; {run}; }} < /dev/null > out")).finish().success();
+    assert_eq!(fs::read_to_string(sandbox.path("out")).unwrap(), "7x9\n");
+    let finished =
+        sandbox.shell(&format!("chmod 200 out; {{ echo '?x?'; {run}; }} < /dev/null > out")).finish();
+    sandbox.shell("chmod 600 out").finish().success();
     assert!(finished.status.code() == Some(70) && finished.stderr.contains("before the job"), "{finished:?}");
     assert_eq!(fs::read_to_string(sandbox.path("out")).unwrap(), "?x?\n");
 }

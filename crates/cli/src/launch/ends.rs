@@ -68,7 +68,9 @@ impl Ends {
         let is_indirect = is_piped && output_file.is_none();
         let sources = [std::process::id()].into_iter().chain(printer);
         let mut output_shape = Shape::own_with_tail();
-        output_shape.iter_mut().for_each(|it| it.is_log |= is_one_place());
+        if let Some(shape) = output_shape.as_mut().filter(|it| !it.is_log && is_one_place()) {
+            (shape.is_log, shape.is_made_log) = (true, true);
+        }
         Self {
             output_file,
             is_indirect,

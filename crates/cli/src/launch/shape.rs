@@ -14,13 +14,15 @@ pub struct Shape {
     pub length: u64,
     /// It is only appended to, and perhaps by others too.
     pub is_log: bool,
+    /// It is that only until the program seeks.
+    pub is_made_log: bool,
     /// What it has of its last piece, if that is known. The program may overwrite it.
     pub tail: Option<ByteBuf>,
 }
 
 impl Shape {
     /// That of a machine which does not run `main`, and so knows no offsets.
-    pub const ELSEWHERE: Self = Self { length: 0, is_log: true, tail: None };
+    pub const ELSEWHERE: Self = Self { length: 0, is_log: true, is_made_log: false, tail: None };
 
     /// That of this process's standard output, if it is a file that is written at its end.
     pub fn own() -> Option<Self> {
@@ -29,6 +31,7 @@ impl Shape {
         (is_log || rustix::fs::tell(io::stdout()).ok()? >= length).then_some(Self {
             length,
             is_log,
+            is_made_log: false,
             tail: None,
         })
     }

@@ -73,8 +73,9 @@ fn serve_as_it_is(call: SystemCall) -> Emulated {
         if !is_alone() {
             output::before_other_write(call);
         }
-        output::real_file::before(call);
-        first_to_make(call, |service| serve(service, call)).or_else(|| make_here(call))
+        output::real_file::before(call)
+            .or_else(|| first_to_make(call, |service| serve(service, call)))
+            .or_else(|| make_here(call))
     };
     channels::with_other_lockers(call, |call| channels::with_children(call, make))
 }

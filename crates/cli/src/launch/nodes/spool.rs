@@ -51,6 +51,7 @@ struct Mirror {
     /// The workers' descriptor.
     writer: Option<File>,
     is_log: bool,
+    is_made_log: bool,
     /// How far zeroes stand for what the file had before the job, if that could not be read.
     first_length: u64,
     /// How far it has been shown.
@@ -67,7 +68,7 @@ struct Mirror {
 impl Spool {
     /// Gives the workers' descriptor too.
     pub fn start(
-        Shape { length, is_log, tail }: Shape,
+        Shape { length, is_log, is_made_log, tail }: Shape,
         audience: Arc<dyn Sink>,
     ) -> io::Result<(Arc<Self>, OwnedFd)> {
         let name = format!("{NAME}{:016x}", u64::from_le_bytes(random()));
@@ -79,6 +80,7 @@ impl Spool {
             stage: if audience.revives_main() { Stage::Restoring } else { Stage::Open },
             writer: Some(writer.try_clone()?),
             is_log,
+            is_made_log,
             first_length: length,
             shown: length,
             copies: BTreeMap::new(),
@@ -171,6 +173,10 @@ impl Spool {
         if let Some(writer) = mirror.writer.as_ref().filter(|_| mirror.is_log) {
             mirror.is_log = rustix::fs::fcntl_getfl(writer)?.contains(OFlags::APPEND);
         }
+        // It may have begun to append again since.
+        if was_emptied {
+            self.look_for_seek(mirror)?;
+        }
         if mirror.is_log && was_emptied {
             (mirror.shown, mirror.copies) = Default::default();
         }
@@ -198,6 +204,12 @@ impl Spool {
     /// Keeps the program from its first seek, unless it has made that.
     fn lock(&self, mirror: &mut Mirror) {
         mirror.has_sought |= flock(&self.file, FlockOperation::NonBlockingLockExclusive).is_err();
+        mirror.is_log &= !(mirror.is_made_log && mirror.has_sought);
+    }
+
+    fn look_for_seek(&self, mirror: &mut Mirror) -> io::Result<()> {
+        self.lock(mirror);
+        Ok(flock(&self.file, FlockOperation::Unlock)?)
     }
 
     fn free_old_pieces(&self, mirror: &mut Mirror) -> io::Result<()> {
@@ -228,6 +240,7 @@ impl Spool {
 
     fn pass_all_on(&self, mirror: &mut Mirror, is_last: bool) -> io::Result<()> {
         self.show_rest(mirror)?;
+        self.look_for_seek(mirror)?;
         if mirror.is_log {
             return Ok(());
         }
@@ -243,8 +256,6 @@ impl Spool {
             mirror.compare(start, self.read(start..start + mirror.copies[&start].len() as u64)?)?;
         }
         let final_length = is_last.then_some(self.file.metadata()?.len().min(mirror.shown));
-        self.lock(mirror);
-        flock(&self.file, FlockOperation::Unlock)?;
         let rewrite = Rewrite {
             extent: mirror.shown,
             final_length,

@@ -130,7 +130,9 @@ pub fn create_thread(
 /// Sees a system call of any of the rank's threads.
 pub fn consider(call: SystemCall) -> Emulated {
     output::before_other_write(call);
-    output::real_file::before(call);
+    if let made @ Some(_) = output::real_file::before(call) {
+        return made;
+    }
     let ([first, second, ..], output) = (call.arguments, STDOUT_FILENO as usize);
     match call.number {
         _ if runtime::inside() => {}

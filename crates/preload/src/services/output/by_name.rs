@@ -74,7 +74,13 @@ pub fn open(
         // libc's own stream cannot have another thread's descriptor.
         Err(Errno::NXIO | Errno::ACCESS) if me() == MAIN || !is_for_stream => {
             // SAFETY: it takes no pointer.
-            make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) })
+            make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) }).inspect(
+                |&it| {
+                    if is_spooled {
+                        super::real_file::note_reopened(it as c_int);
+                    }
+                },
+            )
         }
         outcome => outcome,
     })

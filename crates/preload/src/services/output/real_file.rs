@@ -2,18 +2,20 @@
 //! `--tag-output` it has a socket.
 
 use super::{inodes, jobs_inodes};
-use crate::base::context::{Flag, MAIN};
+use crate::base::context::{Flag, MAIN, is_rank};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
-use crate::remote;
+use crate::remote::{self, descriptors};
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
 use lockclock_sys::spool::{self, is_spool};
-use rustix::fs::{FlockOperation, OFlags, fcntl_getfl, fcntl_setfl, flock, fstat};
+use rustix::fs::{FlockOperation, OFlags, fcntl_get_seals, fcntl_getfl, fcntl_setfl, flock, fstat, tell};
 use rustix::io::Errno;
 use rustix::stdio::stdout;
+use serde::{Deserialize, Serialize};
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The most that is copied at once.
@@ -25,6 +27,9 @@ static IS_SPOOLED: Flag = Flag::new();
 /// As [`MADE_A_LOG`] says.
 pub static IS_MADE_A_LOG: Flag = Flag::new();
 static HAS_SOUGHT: Flag = Flag::new();
+/// The descriptor that this thread has last got for `/dev/stdout`, and its offset then.
+static REOPENED: AtomicI32 = AtomicI32::new(-1);
+static REOPENED_AT: AtomicU64 = AtomicU64::new(0);
 
 pub fn start() {
     let digits = std::env::var(FILES_VARIABLE).unwrap_or_default();
@@ -34,7 +39,8 @@ pub fn start() {
 }
 
 fn is_spools(file: BorrowedFd) -> bool {
-    runtime::on_private_stack(move || runtime::privately(|| is_spool(file)))
+    // Only a file in memory has seals, and to ask for them costs less.
+    fcntl_get_seals(file).is_ok() && runtime::on_private_stack(move || runtime::privately(|| is_spool(file)))
 }
 
 fn has_spool() -> bool {
@@ -47,42 +53,105 @@ pub fn is_spooled() -> bool {
         && runtime::on_private_stack(|| remote::try_ask(MAIN, |()| has_spool(), ())) == Some(true)
 }
 
-/// To be told of each of the program's calls.
-pub fn before(call: SystemCall) {
+/// To be told of each of the program's calls. It answers those that must not be made in a spool.
+pub fn before(call: SystemCall) -> Emulated {
     use libc::*;
-    let [descriptor, offset, from, ..] = call.arguments;
-    let cuts_a_duplicate =
-        || call.number == SYS_ftruncate && descriptor as c_int >= 0 && is_spools(borrow(descriptor as c_int));
-    if !IS_SPOOLED.get() || descriptor as c_int != STDOUT_FILENO && !cuts_a_duplicate() {
-        return;
+    let (descriptor, second) = (call.arguments[0] as c_int, call.arguments[1]);
+    if !IS_SPOOLED.get() || descriptor < 0 {
+        return None;
     }
     match call.number {
-        SYS_write | SYS_writev => await_room(),
-        SYS_lseek if offset == 0 && from as c_int != SEEK_SET => {}
-        SYS_lseek | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate | SYS_fallocate
-            if !HAS_SOUGHT.replace(true) =>
-        {
-            match super::is_printer() {
-                true => keep_pieces(()),
-                false => _ = runtime::on_private_stack(|| remote::try_ask(MAIN, keep_pieces, ())),
-            }
+        SYS_write | SYS_writev if descriptor == STDOUT_FILENO => await_room(),
+        SYS_close if descriptor == REOPENED.load(Relaxed) => REOPENED.store(-1, Relaxed),
+        // That would take memory, which nothing frees beyond the end.
+        SYS_fallocate if second as c_int == FALLOC_FL_KEEP_SIZE && state_of(descriptor).is_some() => {
+            return Some(Ok(0));
         }
-        _ => {}
+        SYS_ftruncate => return before_cut(descriptor, u64::try_from(second as i64).ok()?),
+        _ if descriptor == STDOUT_FILENO && may_overwrite(call) => note_sought(),
+        _ => before_call_here(call),
     }
-    if call.number == SYS_ftruncate
-        && runtime::on_private_stack(move || remote::try_ask(MAIN, cuts_a_log, offset as i64)) == Some(true)
+    None
+}
+
+/// To be told of each call that this process makes for another thread.
+pub fn before_call_here(call: SystemCall) {
+    let descriptor = call.arguments[0] as c_int;
+    if IS_SPOOLED.get()
+        && !HAS_SOUGHT.get()
+        && may_overwrite(call)
+        && super::is_printer()
+        && descriptor >= 0
+        && is_spools(borrow(descriptor))
     {
+        note_sought();
+    }
+}
+
+fn may_overwrite(call: SystemCall) -> bool {
+    use libc::*;
+    let [_, offset, from, ..] = call.arguments;
+    call.number == SYS_lseek && (offset != 0 || from as c_int == SEEK_SET)
+        || matches!(call.number, SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_fallocate)
+}
+
+fn note_sought() {
+    match super::is_printer() {
+        _ if HAS_SOUGHT.get() => {}
+        true => keep_pieces(()),
+        false => _ = runtime::on_private_stack(|| remote::try_ask(MAIN, keep_pieces, ())),
+    }
+    HAS_SOUGHT.set(true);
+}
+
+/// A descriptor of the spool.
+#[derive(Serialize, Deserialize)]
+struct State {
+    appends: bool,
+    offset: u64,
+    length: u64,
+}
+
+/// That of one of the program's descriptors, if it leads to the spool.
+fn state_of(descriptor: c_int) -> Option<State> {
+    let find = |descriptor: c_int| {
+        let file = Some(borrow(descriptor)).filter(|&it| is_spools(it))?;
+        let appends = fcntl_getfl(file).ok()?.contains(OFlags::APPEND);
+        Some(State { appends, offset: tell(file).ok()?, length: fstat(file).ok()?.st_size as u64 })
+    };
+    match if is_rank() { None } else { descriptors::owner_of(descriptor) } {
+        Some(owner) => runtime::on_private_stack(move || remote::try_ask(owner, find, descriptor))?,
+        None => runtime::on_private_stack(move || find(descriptor)),
+    }
+}
+
+/// Notes that the program has been given this duplicate for `/dev/stdout`.
+pub(super) fn note_reopened(descriptor: c_int) {
+    super::flush_own();
+    REOPENED_AT.store(state_of(descriptor).map_or(0, |it| it.offset), Relaxed);
+    REOPENED.store(descriptor, Relaxed);
+}
+
+fn before_cut(descriptor: c_int, length: u64) -> Emulated {
+    let spool = state_of(descriptor)?;
+    let origin = if descriptor == REOPENED.load(Relaxed) { REOPENED_AT.load(Relaxed) } else { 0 };
+    if origin > 0 && !HAS_SOUGHT.get() && length < spool.offset {
+        // It counts from where it has opened the file. Fortran's runtime so cuts off what follows its first record.
+        if origin + length == spool.length {
+            return Some(Ok(0));
+        }
+        stop(format_args!(
+            "shortened /dev/stdout, which has other output too; print to standard output itself"
+        ));
+    }
+    // Others may have appended to such a file, so the spool's lengths are not its own.
+    if spool.appends && !IS_MADE_A_LOG.get() && length < spool.length {
         stop(format_args!(
             "shortened its standard output, which is a file that is appended to; redirect it by > and not by >>"
         ));
     }
-}
-
-/// Others may have appended to such a file, so the spool's lengths are not its own.
-fn cuts_a_log(length: i64) -> bool {
-    has_spool()
-        && fcntl_getfl(stdout()).is_ok_and(|it| it.contains(OFlags::APPEND))
-        && fstat(stdout()).is_ok_and(|it| (0..it.st_size).contains(&length))
+    note_sought();
+    None
 }
 
 /// Has the spool's reader keep what the program may come back to.
