@@ -39,13 +39,77 @@ fn it_may_fill_its_header_in_last_or_write_backwards() {
 }
 
 #[test]
+fn or_put_zeroes_into_its_scripts_heading() {
+    in_every_mode(
+        "for it in '' \"$run\"; do (echo rows=????; $it ./filter zeroes) > out${it:+2}; done; cmp out out2",
+    );
+}
+
+#[test]
 fn so_may_a_single_rank() {
     in_every_mode("./filter header > native; ${run%--} --ranks 1 -- ./filter header > out; cmp native out");
+}
+
+fn with_seeker() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/ranks/seeker.c", &["-llockclock"]);
+    sandbox
+}
+
+#[test]
+fn so_may_several_ranks() {
+    let sandbox = with_seeker();
+    let script = "(echo before; ./lockclock run --ranks 2 -- ./seeker header; echo after) > out; cat out";
+    assert_eq!(sandbox.shell(script).finish().stdout, "Before\nn=18\none\ntwo\nafter\n");
+}
+
+#[test]
+fn ranks_that_only_ask_where_they_are_keep_their_lines_whole() {
+    let sandbox = with_seeker();
+    for mode in ["", RESTART, "--tag-output"] {
+        let check = "[ $(wc -l < out) = 1500 ]; [ $(sort -u out | wc -l) = 3 ]";
+        sandbox
+            .shell(&format!("./lockclock run {mode} --ranks 3 -- ./seeker ask > out; {check}"))
+            .finish()
+            .success();
+    }
+}
+
+#[test]
+fn a_ranks_seek_that_cannot_be_made_stops_the_job() {
+    let sandbox = with_seeker();
+    let far =
+        [RESTART, REMOTE, "--tag-output"].into_iter().flat_map(|mode| [(mode, "rewind"), (mode, "pwrite")]);
+    for (mode, way) in far.chain([("", "overtaken"), ("--on-failure continue", "overtaken")]) {
+        let run = format!("./lockclock run {mode} --ranks 2 -- ./seeker {way} > out");
+        let finished = remote_shell(&sandbox, &run).finish();
+        assert!(
+            finished.status.code() == Some(70) && finished.stderr.contains("to seek"),
+            "{run}: {finished:?}"
+        );
+        assert!(!fs::read_to_string(sandbox.path("out")).unwrap().contains('X'), "{run}");
+    }
 }
 
 #[test]
 fn so_may_a_child() {
     in_every_mode("./filter header > native; $run ./filter './filter header' > out; cmp native out");
+}
+
+#[test]
+fn a_childs_overwrite_is_made_or_stops_the_job_though_its_piece_is_being_freed() {
+    let sandbox = with_filter();
+    for _ in 0..3 {
+        let finished =
+            sandbox.shell(&format!("./lockclock run {RESTART} -- ./filter './filter marks' > out")).finish();
+        if !(finished.status.code() == Some(70) && finished.stderr.contains("too far back")) {
+            let kept = fs::read(sandbox.path("out")).unwrap().into_iter().filter(|&it| it == b'X').count();
+            assert!(
+                finished.status.success() && finished.stderr.lines().any(|it| it == kept.to_string()),
+                "{kept}: {finished:?}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -96,6 +160,44 @@ fn fortrans_threads_print_there_in_turn() {
     }
 }
 
+#[test]
+fn a_fortran_unit_on_dev_stdout_follows_the_earlier_output() {
+    if !lockclock_tests::installed(&["gfortran"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/named_unit.f90", &[]);
+    let run = format!("(echo before; ./lockclock run {RESTART} -- ./named_unit)");
+    let finished = sandbox.shell(&format!("{run} > out; {run} >> out; cat out")).finish();
+    assert_eq!(finished.stdout, "before\none\ntwo\nthree\n".repeat(2), "{finished:?}");
+}
+
+#[test]
+fn an_overwrite_is_made_in_a_file_that_takes_the_errors_too() {
+    let sandbox = with_filter();
+    for (way, wanted) in
+        [("amends", "rows=1\n"), ("amends elsewhere", "rows=1\n"), ("appends", "rows=1\nend\n")]
+    {
+        let script =
+            format!("./lockclock run {RESTART} -- ./filter {way} > out 2>&1; grep -v ^lockclock: out");
+        assert_eq!(sandbox.shell(&script).finish().stdout, wanted, "{way}");
+    }
+}
+
+#[test]
+fn a_threads_cut_of_a_log_by_a_duplicate_stops_the_job() {
+    let sandbox = with_filter();
+    let finished = sandbox.shell(&format!("./lockclock run {RESTART} -- ./filter cuts >> out")).finish();
+    assert!(finished.status.code() == Some(70) && finished.stderr.contains("appended to"), "{finished:?}");
+}
+
+#[test]
+fn a_program_may_reserve_more_than_the_spool_holds() {
+    let sandbox = with_filter();
+    let script = format!("./lockclock run {RESTART} -- ./filter reserves > out; cat out");
+    assert_eq!(sandbox.shell(&script).finish().stdout, "done\n");
+}
+
 /// Returns once a checkpoint has all that the filter prints before it rests.
 fn start_resting(sandbox: &Sandbox, options: &str, way: &str, length: u64) -> Running {
     sandbox.shell(&format!("./filter {way} > native; touch hold")).finish().success();
@@ -135,6 +237,21 @@ fn though_the_file_takes_the_errors_too() {
         job.finish().success();
         let compare = "grep -q ready out; grep -q 'going back' out; sed -zE 's/(ready|lockclock: [^\\n]*)\\n//g' out | cmp native";
         sandbox.shell(compare).finish().success();
+    }
+}
+
+#[test]
+fn though_it_overwrites_the_scripts_heading_or_writes_to_the_scripts_duplicate() {
+    for (mode, way) in [("", "zeroes"), ("", "duplicate"), ("--ranks 1", "duplicate")] {
+        let sandbox = with_filter();
+        let script = |run: &str| format!("exec > out 3>&1; echo rows=????; exec {run} ./filter {way}");
+        sandbox.shell(&format!("({}); mv out native; touch hold", script(""))).finish().success();
+        let options = format!("{RESTART} {mode} --checkpoint-every 200ms --name {}", sandbox.job_name());
+        let job = sandbox.shell(&script(&format!("./lockclock run {options} --")));
+        job.eventually("a checkpoint", || {
+            fs::metadata(sandbox.path("out")).ok().filter(|it| it.len() > 20_000)
+        });
+        assert_outlives_mains_node(&sandbox, job);
     }
 }
 
