@@ -6,7 +6,7 @@ int main(int argc, char **argv) {
     struct { pthread_mutex_t locks[2]; long results[2], attempts; } *work = lockclock_region("work", sizeof *work);
     int rank = lockclock_rank(), is_resumed = argc > 2;
     if (is_resumed && rank == 0) return 0;
-    if (rank == (IS_CONTROL ? 1 : 0)) await("counted");
+    if (!is_resumed && rank == (IS_CONTROL ? 1 : 0)) await("counted");
     LOCK(&work->locks[rank]);
     long result = ++work->results[rank];
     __atomic_fetch_add(&work->attempts, 1, __ATOMIC_RELAXED);
