@@ -17,3 +17,9 @@ That alone was not enough: glibc remembers an offset, and turns the next `tellp`
 **Cost.** `ftell` and `fstat` of that file wait for the command. After a seek, lines can be torn as they are natively. A rank that checks a failed seek and goes on is stopped where the file cannot be lent, as a threads program is.
 
 **Left.** Under `restart` output is held, over ssh the file is elsewhere, and tags move the offsets. There `fstat` says that it is a socket: to claim a file would stop programs that have a branch for a pipe. No code of ours runs in a child.
+
+## It was undone
+
+An independent test found that it broke ranks that call NumPy's `tofile` or `save` on standard output. NumPy asks for its offset, seeks back to that, and tolerates a failure.
+Once the seek worked, each one erased what the other ranks had written: 1,195 of 4,500 bytes were left, with status 0. Where the file could not be lent, the job stopped at its first array.
+Native processes that share a descriptor lose output so too, but these jobs had been right. To pass over a seek to the offset last told would have been another guess. `e728e538` has the code.

@@ -92,8 +92,6 @@ enum Command {
     ShowRest,
     #[command(name = launch::nodes::leftovers::HOLD_COMMAND, hide = true)]
     HoldInput,
-    #[command(name = launch::nodes::backlog::COMMAND, hide = true)]
-    KeepBacklog,
     /// Measure a workload on a cluster, checking every answer
     Bench {
         #[command(flatten)]
@@ -129,7 +127,6 @@ impl Command {
             Self::SendRest => launch::nodes::leftovers::send(),
             Self::ShowRest => launch::nodes::leftovers::show(),
             Self::HoldInput => launch::nodes::leftovers::hold(),
-            Self::KeepBacklog => launch::nodes::backlog::keep(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),

@@ -12,7 +12,6 @@ pub mod descendants;
 pub mod descriptor;
 pub mod file_locks;
 pub mod futex;
-pub mod hidden_file;
 pub mod holds;
 pub mod image;
 pub mod loading;

@@ -244,21 +244,6 @@ fn a_handler_that_exits_does_not_wait_for_the_reader_of_the_output() {
 }
 
 #[test]
-fn nor_under_restart_where_the_reader_gets_the_rest_later() {
-    let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/long_report.c", &[]);
-    sandbox.shell("mkfifo pipe").finish().success();
-    let reader =
-        sandbox.shell("exec < pipe; until [ -e over ]; do sleep 0.05; done; seq 500000 > all; cmp all");
-    let job = [sandbox
-        .shell("exec ./lockclock run --on-failure restart --failure-timeout 60s -- ./long_report > pipe")];
-    assert_eq!(terminate_when_ready(job).status.code(), Some(42));
-    fs::write(sandbox.path("over"), "").unwrap();
-    reader.finish().success();
-    assert_nothing_left(&sandbox);
-}
-
-#[test]
 fn a_ctrl_c_during_system_ends_only_the_shell() {
     let sandbox = with_answers();
     for way in ["main-system", "system"] {

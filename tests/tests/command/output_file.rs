@@ -50,45 +50,12 @@ fn so_may_a_single_rank() {
     in_every_mode("./filter header > native; ${run%--} --ranks 1 -- ./filter header > out; cmp native out");
 }
 
-fn with_seeker() -> Sandbox {
+#[test]
+fn several_ranks_can_open_the_scripts_duplicate_by_name() {
+    let run = format!("./lockclock run {RESTART} --ranks 2 -- ./appender >> log 3>&1; cat log");
     let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/ranks/seeker.c", &["-llockclock"]);
-    sandbox
-}
-
-#[test]
-fn so_may_several_ranks() {
-    let sandbox = with_seeker();
-    let script = "(echo before; ./lockclock run --ranks 2 -- ./seeker header; echo after) > out; cat out";
-    assert_eq!(sandbox.shell(script).finish().stdout, "Before\nn=18\none\ntwo\nafter\n");
-}
-
-#[test]
-fn ranks_that_only_ask_where_they_are_keep_their_lines_whole() {
-    let sandbox = with_seeker();
-    for mode in ["", RESTART, "--tag-output"] {
-        let check = "[ $(wc -l < out) = 1500 ]; [ $(sort -u out | wc -l) = 3 ]";
-        sandbox
-            .shell(&format!("./lockclock run {mode} --ranks 3 -- ./seeker ask > out; {check}"))
-            .finish()
-            .success();
-    }
-}
-
-#[test]
-fn a_ranks_seek_that_cannot_be_made_stops_the_job() {
-    let sandbox = with_seeker();
-    let far =
-        [RESTART, REMOTE, "--tag-output"].into_iter().flat_map(|mode| [(mode, "rewind"), (mode, "pwrite")]);
-    for (mode, way) in far.chain([("", "overtaken"), ("--on-failure continue", "overtaken")]) {
-        let run = format!("./lockclock run {mode} --ranks 2 -- ./seeker {way} > out");
-        let finished = remote_shell(&sandbox, &run).finish();
-        assert!(
-            finished.status.code() == Some(70) && finished.stderr.contains("to seek"),
-            "{run}: {finished:?}"
-        );
-        assert!(!fs::read_to_string(sandbox.path("out")).unwrap().contains('X'), "{run}");
-    }
+    sandbox.compile("tests/programs/ranks/appender.c", &["-llockclock"]);
+    assert_eq!(sandbox.shell(&run).finish().success(), "one of 2\n".repeat(2));
 }
 
 #[test]

@@ -67,8 +67,6 @@ struct State {
     /// When each was last known to be for the whole job.
     for_job: BTreeMap<i32, Instant>,
     has_given_up: bool,
-    /// The program has ended since one of those came.
-    has_answered: bool,
     /// How many may yet interrupt this process, or have.
     undecided: usize,
 }
@@ -109,13 +107,6 @@ fn make_room() {
         }
     }
     widen_output(FOR_END);
-    change(|state| state.has_answered = true);
-}
-
-/// Whether the program has answered such a signal by ending itself.
-pub fn has_answered() -> bool {
-    let Stage::Ended(status) = state().stage else { return false };
-    cause_of(status).is_none() && state().has_answered
 }
 
 /// If `SIGCHLD` were left ignored, the kernel would reap nodes and workers, and nobody would learn how they ended.

@@ -1,7 +1,6 @@
 //! Reads and writes of files and sockets, straight to and from shared memory.
 
 use super::hand_overs::{hear, tell_by};
-use super::output_file::after_change;
 use super::{IS_STAGED_BELOW, Messages, Stage, Use, fail};
 use crate::runtime::signalfd::{self, Readiness};
 use crate::{next, runtime, staged};
@@ -10,23 +9,17 @@ use lockclock_protocol::job::Mode;
 
 staged! { tell_by(fd), () =>
     fn [write](fd: c_int, buffer: *const c_void => Reads(count), count: usize) -> isize;
+    fn [pwrite, pwrite64](fd: c_int, buffer: *const c_void => Reads(count), count: usize, at: off_t) -> isize;
     fn [writev](fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int) -> isize;
+    fn [pwritev, pwritev64](fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int, at: off_t) -> isize;
+    fn [pwritev2, pwritev64v2](
+        fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int, at: off_t, flags: c_int,
+    ) -> isize;
     fn [send](fd: c_int, buffer: *const c_void => Reads(count), count: usize, flags: c_int) -> isize;
     fn [sendto](
         fd: c_int, buffer: *const c_void => Reads(count), count: usize, flags: c_int,
         to: *const sockaddr => Reads(length as usize), length: socklen_t,
     ) -> isize;
-}
-
-staged! { tell_by(fd) =>
-    fn [pwrite, pwrite64](fd: c_int, buffer: *const c_void => Reads(count), count: usize, at: off_t) -> isize
-        = |result| after_change(result, fd, |fd| pwrite(fd, buffer, count, at));
-    fn [pwritev, pwritev64](fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int, at: off_t) -> isize
-        = |result| after_change(result, fd, |fd| pwritev(fd, vectors, count, at));
-    fn [pwritev2, pwritev64v2](
-        fd: c_int, vectors: *const iovec => Gathers(count as usize), count: c_int, at: off_t, flags: c_int,
-    ) -> isize
-        = |result| after_change(result, fd, |fd| pwritev2(fd, vectors, count, at, flags));
 }
 
 staged! { (), hear() =>

@@ -13,6 +13,9 @@ use lockclock_protocol::job::Consistency;
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+/// The words of one of glibc's tables of a stream's methods.
+const METHODS: usize = 21;
+
 /// None of the functions here has more arguments, or any outside these registers.
 type Function = unsafe extern "C" fn(usize, ...) -> usize;
 
@@ -132,9 +135,16 @@ fn wrap_streams() {
         |_| tell(), || () => _IO_file_close;
         |_| (), hear => _IO_file_read;
     };
+    let tables = [c"_IO_file_jumps", c"_IO_wfile_jumps"].map(in_libc);
+    // SAFETY: each is null, or such a table.
+    let slots =
+        tables.iter().filter_map(|it| unsafe { it.cast::<[AtomicUsize; METHODS]>().as_ref() }).flatten();
     for Wrapper { name, inner, outer } in wrappers {
         let real = in_libc(name).addr();
         inner.store(real, SeqCst);
-        rebind::replace_streams_method(real, outer);
+        slots
+            .clone()
+            .filter(|slot| real != 0 && slot.load(SeqCst) == real)
+            .for_each(|slot| rebind::replace(slot, outer));
     }
 }

@@ -9,7 +9,6 @@ pub mod hand_overs;
 pub mod kernel_locks;
 mod locked_files;
 mod messages;
-pub mod output_file;
 pub mod rebind;
 mod signals;
 mod stage;
@@ -49,7 +48,7 @@ macro_rules! next {
 }
 
 /// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`]. Two expressions and an arrow may
-/// come first, to be run before and after each call. With only the first of those, each line ends in `=` and a closure that amends its result.
+/// come first, to be run before and after each call.
 ///
 /// ```text
 /// staged! { fn [read, __read](fd: c_int, buffer: *mut c_void => Fills(count), count: usize) -> isize; }
@@ -57,17 +56,13 @@ macro_rules! next {
 #[macro_export]
 macro_rules! staged {
     ($(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
-        $($($crate::staged!(@one $name $parameters $result, (), (), ::std::convert::identity);)+)*
-    };
-    ($before:expr => $(fn [$($name:ident),+] $parameters:tt -> $result:ty = $amend:expr;)*) => {
-        $($($crate::staged!(@one $name $parameters $result, $before, (), $amend);)+)*
+        $($($crate::staged!(@one $name $parameters $result, (), ());)+)*
     };
     ($before:expr, $after:expr => $(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
-        $($($crate::staged!(@one $name $parameters $result, $before, $after, ::std::convert::identity);)+)*
+        $($($crate::staged!(@one $name $parameters $result, $before, $after);)+)*
     };
-    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, $before:expr, $after:expr, $amend:expr) => {
+    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, $before:expr, $after:expr) => {
         #[unsafe(no_mangle)]
-        #[allow(unused_imports, unused_mut, reason = "a function may take no pointer")]
         #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
         unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
             use $crate::interpose::Use::*;
@@ -75,9 +70,8 @@ macro_rules! staged {
             let mut stage = $crate::interpose::Stage::default();
             // SAFETY: the caller owes libc's function pointers that are good for these uses.
             unsafe {
-                let amend = $amend;
                 if $crate::interpose::IS_STAGED_BELOW.get() {
-                    return amend(real($($parameter),*));
+                    return real($($parameter),*);
                 }
                 let () = $before;
                 let result = real($({
@@ -86,7 +80,7 @@ macro_rules! staged {
                 }),*);
                 stage.finish(result as isize);
                 let () = $after;
-                amend(result)
+                result
             }
         }
     };

@@ -185,19 +185,8 @@ unsafe fn rebind(file: &dl_phdr_info, stand_ins: &StandIns) {
     }
 }
 
-/// Has the streams of files call `ours` in the place of one of libc's methods.
-pub(super) fn replace_streams_method(real: usize, ours: usize) {
-    /// The words of one of glibc's tables of a stream's methods.
-    const METHODS: usize = 21;
-    let tables = [c"_IO_file_jumps", c"_IO_wfile_jumps"].map(super::in_libc);
-    // SAFETY: each is null, or such a table.
-    let slots =
-        tables.iter().filter_map(|it| unsafe { it.cast::<[AtomicUsize; METHODS]>().as_ref() }).flatten();
-    slots.filter(|slot| real != 0 && slot.load(Acquire) == real).for_each(|slot| replace(slot, ours));
-}
-
 /// Replaces a pointer in a table of some loaded file's.
-fn replace(slot: &AtomicUsize, value: usize) {
+pub(super) fn replace(slot: &AtomicUsize, value: usize) {
     let page = slot.as_ptr().addr() / PAGE_SIZE;
     let mut is_sealed = false;
     each_file(&mut |file| {

@@ -11,20 +11,12 @@ use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
 use rustix::process::getpid;
 use std::io;
-use std::sync::{Mutex, OnceLock};
-
-static AFTER_JOINING: OnceLock<fn()> = OnceLock::new();
-
-/// Has `work` run when the process has joined, perhaps by several threads.
-pub(crate) fn after_joining(work: fn()) {
-    AFTER_JOINING.get_or_init(|| work);
-}
+use std::sync::Mutex;
 
 /// Joins the job, if this process has not yet.
 pub(super) fn ensure() {
     if RUNTIME.get().is_none() {
         privately(|| RUNTIME.get_or_init(join));
-        AFTER_JOINING.get().inspect(|&&work| privately(work));
     }
 }
 

@@ -66,7 +66,6 @@ pub use fault::{on_real_fault, on_trap, refuse_foreign_locks, stop_at_foreign_lo
 pub use freeze::freeze;
 pub use hints::called_from;
 pub use inside::{deferred, holding_handlers, inside, leaving_deferred, privately};
-pub(crate) use join::after_joining;
 pub use lockclock_sys::channel::Note;
 pub use lockclock_sys::futex::Deadline;
 pub use locked::protect_code;

@@ -7,7 +7,6 @@ use crate::base::interposers::interposers;
 use crate::services::output::by_name;
 use libc::{c_char, c_int, c_uint, c_void, clockid_t, mode_t, off_t, timespec};
 use lockclock::interpose::IS_STAGED_BELOW;
-use lockclock::interpose::output_file::after_fstat;
 use lockclock::staged;
 
 type Path = *const c_char;
@@ -48,11 +47,8 @@ staged! {
     fn [mkstemp, mkstemp64](template: *mut c_char => Updates(libc::strlen(template) + 1)) -> c_int;
 
     fn [stat, stat64, lstat, lstat64](path: Path => Text, found: *mut c_void => Updates(STAT)) -> c_int;
+    fn [fstat, fstat64](fd: c_int, found: *mut c_void => Updates(STAT)) -> c_int;
     fn [fstatat, fstatat64](folder: c_int, path: Path => Text, found: *mut c_void => Updates(STAT), flags: c_int) -> c_int;
-}
-
-staged! { () =>
-    fn [fstat, fstat64](fd: c_int, found: *mut libc::stat => Updates(STAT)) -> c_int = |result| after_fstat(result, fd, found);
 }
 
 staged! {

@@ -53,8 +53,7 @@ pub fn admit_loss(ending: &mut Ending) {
     }
 }
 
-/// Whether standard output is a file.
-pub fn is_file() -> bool {
+fn is_file() -> bool {
     fstat(io::stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
 }
 

@@ -177,7 +177,7 @@ pub fn hold() -> anyhow::Result<u8> {
     Ok(0)
 }
 
-pub(super) fn own_command(subcommand: &str) -> Command {
+fn own_command(subcommand: &str) -> Command {
     let mut command = outlasting("/proc/self/exe");
     command.arg0("lockclock").arg(subcommand);
     command

@@ -17,7 +17,6 @@ use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
-use lockclock_sys::hidden_file::Reach;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
@@ -187,10 +186,7 @@ impl Local {
         let (end, bell, gatherer) = if style.is_piped {
             pipes::gather(show, flushed)?
         } else {
-            let is_near = self.audience.is_own_streams() && !style.tagged && Shape::own().is_some();
-            let reach = if is_near { Reach::Near } else { Reach::Far };
-            let hidden = (stream == Stream::Out && style.ends_in_file).then_some(reach);
-            let (socket, gatherer) = output::gather(style, hidden, tags.clone(), show, flushed)?;
+            let (socket, gatherer) = output::gather(style, tags.clone(), show, flushed)?;
             (socket.try_clone()?.into(), socket.into(), gatherer)
         };
         if stream == Stream::Out {

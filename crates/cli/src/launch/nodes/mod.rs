@@ -1,6 +1,5 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
-pub mod backlog;
 pub mod console;
 pub mod layout;
 pub mod leftovers;
@@ -96,10 +95,10 @@ pub fn style(setting: &Setting) -> Style {
     } else {
         Shape::own_with_tail()
     };
+    let file = file.filter(|_| !whole_lines && !setting.tags_output);
     Style {
-        ends_in_file: file.is_some() || console::is_file(),
-        file: file.filter(|_| !whole_lines && !setting.tags_output),
-        duplicates: setting.ends.duplicates.clone(),
+        duplicates: if file.is_some() { setting.ends.duplicates.clone() } else { Vec::new() },
+        file,
         whole_lines,
         tagged: setting.tags_output,
         merged: false,

@@ -4,16 +4,14 @@
 //! lose, and the kernel says which process wrote each piece. Where that does not matter, they have [`pipes`](super::pipes).
 
 use crate::launch::shape::Shape;
-use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_sys::hidden_file::{self, Purpose, Reach};
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, OwnedFd, RawFd};
+use std::os::fd::{OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,9 +50,7 @@ pub struct Style {
     pub is_piped: bool,
     /// Standard output is to stay a file, like this one.
     pub file: Option<Shape>,
-    /// It ends in a file, whether or not it is to stay one.
-    pub ends_in_file: bool,
-    /// The descriptors that are to lead where it does, and not past it to its file.
+    /// The descriptors that are to lead to its stand-in too, and not past that to the file.
     pub duplicates: Vec<RawFd>,
 }
 
@@ -101,10 +97,9 @@ impl Gatherer {
 
 /// Makes a socket for processes to write to, and a thread that hands their lines to `sink`.
 /// The thread ends when the last copy of the socket is closed. When this process writes a byte there itself, all that
-/// came before is handed on, and then `flushed` is called. It may stand for a `hidden` file, which if near is this process's standard output.
+/// came before is handed on, and then `flushed` is called.
 pub fn gather(
     style: Style,
-    hidden: Option<Reach>,
     tags: Arc<Tags>,
     sink: impl Fn(&[u8]) + Send + 'static,
     flushed: impl Fn() + Send + 'static,
@@ -112,23 +107,16 @@ pub fn gather(
     let (reader, writer) = UnixStream::pair()?;
     sockopt::set_socket_passcred(&reader, true)?;
     reader.set_read_timeout(Some(RELIEF_POLL))?;
-    if let Some(reach) = hidden {
-        reach.announce(reader.as_fd(), u64::from_le_bytes(random()))?;
-    }
     let gatherer = Gatherer::start(move |leaves| {
-        let mut lines = Lines { style, tags, ..Lines::default() };
+        let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
         let mut buffer = vec![0; CHUNK_BYTES];
         let mut left = None;
-        while let Some(Piece { pid, count, asker }) = receive(&reader, &mut buffer, leaves, &mut left) {
+        while let Some((pid, count)) = receive(&reader, &mut buffer, leaves, &mut left) {
             if pid == std::process::id() {
                 sink(&lines.finish());
                 flushed();
             } else {
                 sink(&lines.take(pid, &buffer[..count]));
-            }
-            if let Some(asker) = asker.filter(|_| hidden == Some(Reach::Near)) {
-                // The worker learns of a failure, unless it has died.
-                _ = hidden_file::lend(asker, io::stdout().as_fd(), |purpose| lines.prepare(purpose, &sink));
             }
         }
         sink(&lines.finish());
@@ -138,73 +126,43 @@ pub fn gather(
     Ok((writer, gatherer))
 }
 
-/// Some bytes that one process wrote.
-struct Piece {
-    pid: u32,
-    count: usize,
-    /// After those it has asked for the [`hidden_file`].
-    asker: Option<OwnedFd>,
-}
-
-/// Reads the next. Once it is relieved, it counts down what was `left` then.
+/// The next bytes that one process wrote: who, and how many. Once it is relieved, it counts down what was `left` then.
 fn receive(
     reader: &UnixStream,
     buffer: &mut [u8],
     is_relieved: &AtomicBool,
     left: &mut Option<u64>,
-) -> Option<Piece> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1), ScmRights(1))];
+) -> Option<(u32, usize)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
-    let message = loop {
+    let count = loop {
         let waiting = || rustix::io::ioctl_fionread(reader).expect("it is a socket");
         if is_relieved.load(Relaxed) && *left.get_or_insert_with(waiting) == 0 {
             return None;
         }
         match recvmsg(reader, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::CMSG_CLOEXEC) {
             Err(Errno::INTR | Errno::AGAIN) => {}
-            outcome => break outcome.ok().filter(|message| message.bytes > 0)?,
+            outcome => break outcome.ok().filter(|message| message.bytes > 0)?.bytes,
         }
     };
-    *left = left.map(|it| it.saturating_sub(message.bytes as u64));
-    let (mut pid, mut asker) = (0, None);
-    for attached in control.drain() {
-        match attached {
-            RecvAncillaryMessage::ScmCredentials(writer) => pid = writer.pid.as_raw_pid() as u32,
-            RecvAncillaryMessage::ScmRights(mut files) => asker = files.next(),
-            _ => {}
-        }
-    }
-    // A read ends with the byte that carries a descriptor, even if there was no room for that.
-    let has_asked = asker.is_some() || message.flags.contains(rustix::net::ReturnFlags::CTRUNC);
-    Some(Piece { pid, count: message.bytes - usize::from(has_asked), asker })
+    *left = left.map(|it| it.saturating_sub(count as u64));
+    let pid = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmCredentials(writer) => Some(writer.pid.as_raw_pid() as u32),
+        _ => None,
+    });
+    Some((pid.unwrap_or(0), count))
 }
 
-#[derive(Default)]
 struct Lines {
     style: Style,
     tags: Arc<Tags>,
     unfinished: BTreeMap<u32, Vec<u8>>,
-    /// Whether any process has written while another's line was unfinished.
-    is_reordered: bool,
 }
 
 impl Lines {
-    /// Gives the bytes that the file lacks, unless it cannot serve that purpose. From its first change on, nothing is kept back.
-    fn prepare(&mut self, purpose: Purpose, sink: impl Fn(&[u8])) -> Option<u64> {
-        if purpose == Purpose::Change {
-            if self.is_reordered {
-                return None;
-            }
-            self.style.whole_lines = false;
-            sink(&self.finish());
-        }
-        Some(self.unfinished.values().map(|it| it.len() as u64).sum())
-    }
-
     /// Takes what a process wrote, and gives what may be shown now.
     fn take(&mut self, pid: u32, bytes: &[u8]) -> Vec<u8> {
         let mut text = self.unfinished.remove(&pid).unwrap_or_default();
-        self.is_reordered |= !bytes.is_empty() && !self.unfinished.is_empty();
         let is_end = |&byte: &u8| byte == b'\n' || byte == b'\r' && self.style.redraws;
         let end = bytes.iter().rposition(is_end).map_or(0, |last| text.len() + last + 1);
         text.extend_from_slice(bytes);
@@ -238,7 +196,7 @@ mod tests {
 
     #[test]
     fn a_write_that_fills_the_buffer_is_not_kept_back() {
-        let mut lines = Lines::default();
+        let mut lines = Lines { style: Style::default(), tags: Arc::default(), unfinished: BTreeMap::new() };
         assert_eq!(lines.take(10, &vec![b'a'; CHUNK_BYTES]).len(), CHUNK_BYTES);
     }
 
@@ -246,7 +204,7 @@ mod tests {
     fn a_carriage_return_ends_a_line_only_where_that_is_redrawn() {
         for (redraws, expected) in [(false, "2\r\n1\r\n"), (true, "1\r2\r\n\n")] {
             let style = Style { whole_lines: true, redraws, ..Style::default() };
-            let mut lines = Lines { style, ..Lines::default() };
+            let mut lines = Lines { style, tags: Arc::default(), unfinished: BTreeMap::new() };
             let pieces = [(10, "1\r"), (11, "2\r\n"), (10, "\n")];
             let shown = pieces.map(|(pid, text)| lines.take(pid, text.as_bytes())).concat();
             assert_eq!(shown, expected.as_bytes());
@@ -256,7 +214,7 @@ mod tests {
     #[test]
     fn pieces_of_lines_are_joined_and_tagged() {
         let style = Style { whole_lines: true, tagged: true, ..Style::default() };
-        let mut lines = Lines { style, ..Lines::default() };
+        let mut lines = Lines { style, tags: Arc::default(), unfinished: BTreeMap::new() };
         lines.tags.add(10, Some(WorkerId(0)));
         lines.tags.add(11, Some(WorkerId(1)));
         let pieces = [(10, "one "), (11, "un\ndeux"), (10, "two\nthree\nfour"), (11, " trois")];

@@ -128,11 +128,7 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
         outcome
     });
     let masters = if setting.cluster.role == Role::Head { ssh::masters_in_background() } else { Vec::new() };
-    let spared = sequels
-        .iter()
-        .flat_map(|it| it.processes.iter().copied())
-        .chain(masters)
-        .chain(nodes::backlog::keeper());
+    let spared = sequels.iter().flat_map(|it| it.processes.iter().copied()).chain(masters);
     end_all_that_can_die(&Vec::from_iter(strangers.into_iter().chain(spared)));
     super::files::stash::remove(&stashes);
     sequels.into_iter().filter_map(|it| it.output).for_each(leftovers::leave_to_show);
@@ -312,22 +308,7 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Output(..)) if self.is_stalled => {}
             Event::Up(_, Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, self.shown);
-                // With `--data`, only what a reader has been given may count as shown.
-                let has_data = self.setting.data.is_some();
-                let is_stopping =
-                    || if has_data { self.has_sigterm.load(Relaxed) } else { signals::has_answered() };
-                let written = match write_output_in_steps(rest, drop, is_stopping) {
-                    Err(Cut::Stalled(count)) if !has_data => {
-                        nodes::backlog::leave().unwrap_or_else(|error| {
-                            say(format_args!(
-                                "waiting for the output's reader: cannot leave a process to do that ({error})"
-                            ))
-                        });
-                        write_output(&rest[count..]).then_some(()).ok_or(Cut::Broken)
-                    }
-                    written => written,
-                };
-                match written {
+                match write_output_in_steps(rest, drop, || self.has_sigterm.load(Relaxed)) {
                     Ok(()) => {}
                     Err(Cut::Stalled(count)) => {
                         self.is_stalled = true;
