@@ -966,21 +966,6 @@ fn but_it_is_behind_a_filter_that_had_written_nothing() {
 }
 
 #[test]
-fn a_job_is_resumed_into_a_new_log_once_the_old_has_been_renamed() {
-    for way in [">> output", "| tee -a output > ../screen"] {
-        let job = stopped_behind(way);
-        if fs::metadata(job.sandbox.path("kept")).unwrap().created().is_err() {
-            return;
-        }
-        job.shell(": > cluster/output");
-        assert!(start_behind(&job, "--resume", way).finish().failure().contains("has been emptied"));
-        job.shell("cp kept cluster/output; mv cluster/output old");
-        start_behind(&job, "--resume", way).finish().success();
-        job.shell("cat old cluster/output | cmp native/output");
-    }
-}
-
-#[test]
 fn a_damaged_note_of_the_outputs_length_is_not_taken_for_zero() {
     let filter = "| tac > output";
     let job = stopped_behind(filter);

@@ -62,17 +62,6 @@ fn own_file(setting: &Setting) -> Option<(&OsString, u64, bool)> {
     straight.or(ends.piped_file.as_ref().map(|it| (&it.name, it.length, it.appends)))
 }
 
-/// Whether this command appends to a file of this name that was made after a checkpoint was `taken`. The old one has then been moved or packed.
-pub fn is_successor(setting: &Setting, name: &OsStr, taken: Option<SystemTime>) -> bool {
-    // Slurm appends to what it has emptied, and that may be a copy of the old one.
-    let may_be_emptied = |made: SystemTime| {
-        setting.variable("SLURM_JOB_ID").is_some() && made.elapsed().is_ok_and(|age| age > CLOCK_SLACK)
-    };
-    let is_new = |made| taken.is_some_and(|it| it < made) && !may_be_emptied(made);
-    own_file(setting).is_some_and(|(own, _, appends)| appends && own == name)
-        && fs::metadata(name).and_then(|it| it.created()).is_ok_and(is_new)
-}
-
 fn note_path(setting: &Setting) -> Option<PathBuf> {
     let key = key_of(setting.ends.piped_file.as_ref()?);
     Some(setting.data.as_ref()?.path.join(format!("output-length-{key:016x}")))

@@ -1,6 +1,6 @@
 //! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
 
-use super::keepers::{is_successor, lacks};
+use super::keepers::lacks;
 use super::run::Phase;
 use super::state::Term;
 use crate::terminal::say;
@@ -50,15 +50,12 @@ pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
         return Ok(());
     }
     if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
-        if !is_successor(&term.warden.setting, &name, heritage.manifest.cost.taken) {
-            return Err(format!(
-                "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
+        return Err(format!(
+            "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
              To keep it, give >> in place of >, -a to tee, and --open-mode=append to sbatch",
-                name.display(),
-                super::files::TRUST_VARIABLE
-            ));
-        }
-        term.warden.folder.iter().for_each(|it| it.search().forgive());
+            name.display(),
+            super::files::TRUST_VARIABLE
+        ));
     }
     term.warden.with(|it| it.logic.shown_at_first = Some(shown));
     if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {

@@ -1,7 +1,7 @@
 //! Noting a checkpoint's [`Premises`], and refusing to resume it under others.
 //!
 //! A variable counts if the program has asked `getenv` for it. But an interpreter copies them all, so one also counts if the program or
-//! one of its scripts has its name. None does that describes the session or the machine.
+//! one of its scripts has its name anywhere. None does that describes the session or the machine.
 //!
 //! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it lies
 //! in the working directory, is older than the job and stays as it is for as long as that runs. And it may grow.
@@ -264,20 +264,14 @@ fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
     Ok(())
 }
 
-/// It must be a whole word, or the end of a string, which a linker may share. But Fortran's strings follow each other with no gap, and C++
-/// has short ones within instructions. A name as short as `CC` is part of too many words, so that must stand alone.
+/// A linker may make a string the end of another, and Fortran's follow each other with no gap. But a name as short as `CC`
+/// is part of too many words, so that must stand alone.
 fn names(text: &[u8], name: &[u8]) -> bool {
-    let has = |part: &str| memchr::memmem::find(text, part.as_bytes()).is_some();
-    let may_lack_gaps = (has("_gfortran_") || has("basic_string")) && (has("getenv") || has("environ"));
-    let is_gap = |byte: Option<&u8>| byte.is_none_or(|it| !it.is_ascii_alphanumeric() && *it != b'_');
-    memchr::memmem::find_iter(text, name).any(|at| {
-        let (before, after) = (text[..at].last(), text.get(at + name.len()));
-        if name.len() <= SHORT_NAME {
-            before.is_some_and(|it| b"\0\"'${".contains(it)) && is_gap(after)
-        } else {
-            may_lack_gaps || after == Some(&0) || is_gap(before) && is_gap(after)
-        }
-    })
+    let stands_alone = |at: usize| {
+        text[..at].last().is_some_and(|it| b"\0\"'${".contains(it))
+            && text.get(at + name.len()).is_none_or(|it| !it.is_ascii_alphanumeric() && *it != b'_')
+    };
+    memchr::memmem::find_iter(text, name).any(|at| name.len() > SHORT_NAME || stands_alone(at))
 }
 
 #[cfg(test)]
@@ -289,15 +283,5 @@ mod tests {
         let text = b"GCC: 12\0NZ\0SNAPSHOT\0environ['NX'] $DT \"NYQUIST\"";
         let found = ["CC", "NZ", "SHOT", "NX", "DT", "NY"].map(|name| names(text, name.as_bytes()));
         assert_eq!(found, [false, true, true, true, true, false]);
-    }
-
-    #[test]
-    fn a_longer_one_counts_within_a_word_only_where_strings_have_no_gaps() {
-        let found = |symbol: &str| {
-            let text = format!("RESTART FILE UPDATED\0$DEPTH/model\0{symbol}\0");
-            ["START", "DATE", "DEPTH"].map(|name| names(text.as_bytes(), name.as_bytes()))
-        };
-        assert_eq!(["getenv", "_gfortran_st_write"].map(found), [[false, false, true]; 2]);
-        assert_eq!(found("_gfortran_get_environment_variable_i4"), [true; 3]);
     }
 }

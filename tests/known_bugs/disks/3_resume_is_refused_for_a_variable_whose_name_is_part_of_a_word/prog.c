@@ -1,0 +1,6 @@
+#include "gate.h"
+
+int main(void) {
+    gate("one");
+    puts("RESTART FILE UPDATED");
+}
