@@ -42,35 +42,49 @@ fn it_is_rewound_for_a_child_that_was_still_running() {
     assert_eq!(play.job.finish().success(), "2\n");
 }
 
+/// Runs a job whose first machine is lost and comes back. Its two scripts, and that of the others, have `RUN` for the command.
+fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbox {
+    let sandbox = stage_of(PROGRAM);
+    let name = sandbox.job_name();
+    sandbox.write_key("key", format!("the key of {name}"));
+    // No other test is dealt this port meanwhile.
+    let claim = std::net::TcpListener::bind("127.0.37.9:0").unwrap();
+    let hosts = format!("127.0.37.1,127.0.37.2,127.0.37.3 --port {}", claim.local_addr().unwrap().port());
+    let start = |index, script: &str| {
+        let options = format!("--host-index {index} --key-file key --name {name} {checkpoints}");
+        let run = format!("./lockclock run --hosts {hosts} {options} --on-failure restart -- ./relapses");
+        sandbox.shell(&script.replace("RUN", &run))
+    };
+    let (lost, others) = (start(0, before), [1, 2].map(|index| start(index, elsewhere)));
+    await_words(&lost, "at one");
+    if checkpoints == OFTEN {
+        await_checkpoint(&sandbox);
+    }
+    drop(lost);
+    eventually("a restart", || others.iter().any(|it| it.stderr().contains("going back")).then_some(()));
+    let first = start(0, after);
+    await_words(&first, "running without this machine");
+    fs::write(sandbox.path("one"), "").unwrap();
+    others.into_iter().chain([first]).for_each(|it| drop(it.finish().success()));
+    sandbox
+}
+
 #[test]
 fn the_first_machines_script_goes_on_where_main_has_ended_on_another() {
     for checkpoints in [OFTEN, NEVER] {
-        let sandbox = stage_of(PROGRAM);
-        let name = sandbox.job_name();
-        sandbox.write_key("key", format!("the key of {name}"));
-        // No other test is dealt this port meanwhile.
-        let claim = std::net::TcpListener::bind("127.0.37.9:0").unwrap();
-        let hosts = format!("127.0.37.1,127.0.37.2,127.0.37.3 --port {}", claim.local_addr().unwrap().port());
-        let run = |index| {
-            let options = format!("--host-index {index} --key-file key --name {name} {checkpoints}");
-            format!("./lockclock run --hosts {hosts} {options} --on-failure restart -- ./relapses")
-        };
-        let [lost, others @ ..] =
-            [0, 1, 2].map(|index| sandbox.shell(&format!("exec {} 3<>table", run(index))));
-        await_words(&lost, "at one");
-        if checkpoints == OFTEN {
-            await_checkpoint(&sandbox);
-        }
-        drop(lost);
-        eventually("a restart", || others.iter().any(|it| it.stderr().contains("going back")).then_some(()));
-        let first = sandbox.shell(&format!("exec 3<>table; {} && echo end >&3", run(0)));
-        await_words(&first, "running without this machine");
-        fs::write(sandbox.path("one"), "").unwrap();
-        others.into_iter().chain([first]).for_each(|it| drop(it.finish().success()));
-        assert_eq!(
-            fs::read_to_string(sandbox.path("table")).unwrap(),
-            "first\nsecond\nend\n",
-            "{checkpoints}"
-        );
+        let plain = "exec RUN 3<>table";
+        let sandbox = move_main(checkpoints, [plain, "exec 3<>table; RUN && echo end >&3", plain]);
+        let table = fs::read_to_string(sandbox.path("table")).unwrap();
+        assert_eq!(table, "first\nsecond\nend\n", "{checkpoints}");
     }
+}
+
+#[test]
+fn but_not_in_a_list_that_has_moved_only_while_a_child_ran() {
+    let run = "RUN 'touch started; until [ -e taken ]; do sleep 0.01; done'";
+    let read = "until [ -e started ]; do sleep 0.01; done; read a <&3; touch taken";
+    let before = format!("seq 3 > shots; exec 3< shots; ({read}) & exec {run}");
+    let after = format!("exec 3< shots; read a <&3; read b <&3; {run}; cat <&3 > rest");
+    let sandbox = move_main(OFTEN, [&before, &after, &format!("exec {run}")]);
+    assert_eq!(fs::read_to_string(sandbox.path("rest")).unwrap(), "3\n");
 }

@@ -393,10 +393,11 @@ impl Descriptors {
             return;
         }
         for &(number, _, ref source, _) in &self.0 {
-            if let Source::Path { first_given: Some(given), is_untouched, .. } = *source
+            if let Source::Path { first_given: Some(given), is_untouched, is_doubtful, .. } = *source
                 && let Ok(status) = fstat(borrow(number))
             {
-                reopened::show(number, &status, given, !is_untouched, given_as(number, &status).is_some());
+                let is_used = !is_untouched && !is_doubtful;
+                reopened::show(number, &status, given, is_used, given_as(number, &status).is_some());
             }
         }
     }
