@@ -126,8 +126,6 @@ int main(int count, char **arguments) {
     } else if (!strcmp(way, "zeroes")) {
         print_traces(2), rest();
         return pwrite(1, "", 1, 0) != 1 || pwrite(1, &(int){7}, 4, 5) != 4;
-    } else if (!strcmp(way, "duplicate")) {
-        dprintf(3, "begun\n"), print_traces(2), rest(), dprintf(3, "ended\n"), print_traces(1);
     } else if (!strcmp(way, "alternate")) {
         run_elsewhere(alternate);
     } else if (!strcmp(way, "review")) {

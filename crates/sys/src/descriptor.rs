@@ -25,17 +25,6 @@ pub fn passed_on() -> impl Iterator<Item = BorrowedFd<'static>> {
     files.filter(|file| fcntl_getfd(file) == Ok(FdFlags::empty()))
 }
 
-/// Those of them that are duplicates of standard output, if the kernel will say.
-pub fn duplicates_of_output() -> impl Iterator<Item = RawFd> {
-    const KCMP_FILE: usize = 0;
-    let (own, output) = (std::process::id() as usize, libc::STDOUT_FILENO as usize);
-    // SAFETY: it takes no pointer.
-    let is_one = move |&it: &RawFd| unsafe {
-        libc::syscall(libc::SYS_kcmp, own, own, KCMP_FILE, output, it as usize) == 0
-    };
-    passed_on().map(|it| it.as_raw_fd()).filter(is_one)
-}
-
 /// The user at the other end of a local socket. rustix's `socket_peercred` fails for a peer in another namespace of ids, whose id reads as 0.
 pub fn peers_user(socket: impl AsFd) -> io::Result<Uid> {
     let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };

@@ -51,14 +51,6 @@ fn so_may_a_single_rank() {
 }
 
 #[test]
-fn several_ranks_can_open_the_scripts_duplicate_by_name() {
-    let run = format!("./lockclock run {RESTART} --ranks 2 -- ./appender >> log 3>&1; cat log");
-    let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/ranks/appender.c", &["-llockclock"]);
-    assert_eq!(sandbox.shell(&run).finish().success(), "one of 2\n".repeat(2));
-}
-
-#[test]
 fn so_may_a_child() {
     in_every_mode("./filter header > native; $run ./filter './filter header' > out; cmp native out");
 }
@@ -208,18 +200,14 @@ fn though_the_file_takes_the_errors_too() {
 }
 
 #[test]
-fn though_it_overwrites_the_scripts_heading_or_writes_to_the_scripts_duplicate() {
-    for (mode, way) in [("", "zeroes"), ("", "duplicate"), ("--ranks 1", "duplicate")] {
-        let sandbox = with_filter();
-        let script = |run: &str| format!("exec > out 3>&1; echo rows=????; exec {run} ./filter {way}");
-        sandbox.shell(&format!("({}); mv out native; touch hold", script(""))).finish().success();
-        let options = format!("{RESTART} {mode} --checkpoint-every 200ms --name {}", sandbox.job_name());
-        let job = sandbox.shell(&script(&format!("./lockclock run {options} --")));
-        job.eventually("a checkpoint", || {
-            fs::metadata(sandbox.path("out")).ok().filter(|it| it.len() > 20_000)
-        });
-        assert_outlives_mains_node(&sandbox, job);
-    }
+fn though_it_overwrites_the_scripts_heading() {
+    let sandbox = with_filter();
+    let script = |run: &str| format!("exec > out; echo rows=????; exec {run} ./filter zeroes");
+    sandbox.shell(&format!("({}); mv out native; touch hold", script(""))).finish().success();
+    let options = format!("{RESTART} --checkpoint-every 200ms --name {}", sandbox.job_name());
+    let job = sandbox.shell(&script(&format!("./lockclock run {options} --")));
+    job.eventually("a checkpoint", || fs::metadata(sandbox.path("out")).ok().filter(|it| it.len() > 20_000));
+    assert_outlives_mains_node(&sandbox, job);
 }
 
 #[test]

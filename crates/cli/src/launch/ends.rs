@@ -3,12 +3,10 @@
 use super::pipeline::{PipedFile, written_file};
 use super::shape::{Shape, is_one_place};
 use lockclock_node::seal::fingerprint;
-use lockclock_sys::descriptor::duplicates_of_output;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, IsTerminal};
-use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -32,8 +30,6 @@ pub struct Ends {
     /// How its own output is, if that is a file. One that takes errors too is a log until the program seeks, since those wait
     /// for no checkpoint.
     pub output_shape: Option<Shape>,
-    /// The other descriptors of that file which workers would inherit, as after `3>&1`.
-    pub duplicates: Vec<RawFd>,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -46,8 +42,8 @@ pub struct Ends {
 }
 
 impl Ends {
-    /// The job `adjourns` if SIGTERM has it take a last checkpoint. What the command has open `is_inherited`, except over ssh.
-    pub fn own(adjourns: bool, is_inherited: bool) -> Self {
+    /// The job `adjourns` if SIGTERM has it take a last checkpoint.
+    pub fn own(adjourns: bool) -> Self {
         let kind = rustix::fs::fstat(io::stdout()).map(|it| rustix::fs::FileType::from_raw_mode(it.st_mode));
         let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"]
             .into_iter()
@@ -75,7 +71,6 @@ impl Ends {
             output_file,
             is_indirect,
             piped_file: sources.filter(|_| is_indirect && adjourns).find_map(PipedFile::after),
-            duplicates: duplicates_of_output().filter(|_| is_inherited && output_shape.is_some()).collect(),
             output_shape,
             is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),

@@ -113,7 +113,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     }
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let mut outcome = if setting.checkpoints.is_some() {
-        setting.ends = ends::Ends::own(setting.data.is_some(), setting.cluster.role != cluster::Role::Head);
+        setting.ends = ends::Ends::own(setting.data.is_some());
         restart::run(setting.clone(), &report)
     } else {
         supervise(&setting, &report, options.quiet)

@@ -71,16 +71,12 @@ pub fn note() {
     *STREAMS.lock().expect("never poisoned") =
         files.map(|(number, status)| (number, identity(&status))).collect();
     INPUT_PIPE.store(pipe_inode(libc::STDIN_FILENO).unwrap_or(0), Relaxed);
-    let output = fstat(borrow(libc::STDOUT_FILENO)).ok().map(|it| identity(&it));
     let is_extra = |(number, status): &(RawFd, Stat)| {
         let name = rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new());
         let is_nodes = name.is_ok_and(|name| name.to_bytes().starts_with(NODES_FILES.as_bytes()));
         let is_file = FileType::from_raw_mode(status.st_mode).is_file() && !is_nodes;
         let outlives_exec = fcntl_getfd(borrow(*number)) == Ok(FdFlags::empty());
-        *number > libc::STDERR_FILENO
-            && (is_file || is_stream(status))
-            && outlives_exec
-            && Some(identity(status)) != output
+        *number > libc::STDERR_FILENO && (is_file || is_stream(status)) && outlives_exec
     };
     let extras: Vec<_> =
         open_files().into_iter().filter(is_extra).map(|it| (it.0, identity(&it.1))).collect();

@@ -23,7 +23,7 @@ use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::ffi::OsString;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -146,7 +146,7 @@ impl Local {
         let mut input = if slots.start == 0 { Some(input) } else { None };
         for slot in slots.map(Slot) {
             let (ours, theirs) = UnixStream::pair()?;
-            let mut command = node_command(slot, theirs, program, style.duplicates.clone())?;
+            let mut command = node_command(slot, theirs, program)?;
             command.env_clear().envs(environment.iter().cloned());
             command
                 .stdin(input.take().unwrap_or(Stdio::null()))
@@ -288,13 +288,7 @@ impl Local {
     }
 }
 
-/// The `duplicates` are inherited descriptors, in whose place it gets its standard output.
-fn node_command(
-    slot: Slot,
-    connection: UnixStream,
-    program: &[OsString],
-    duplicates: Vec<RawFd>,
-) -> std::io::Result<Command> {
+fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std::io::Result<Command> {
     // If lockclock has been installed again, its path may lead to another build, or to nothing.
     let path = own_path()?;
     let mut command = Command::new(if path == std::env::current_exe()? {
@@ -306,10 +300,6 @@ fn node_command(
     command.args(["node", &slot.0.to_string(), &connection.as_raw_fd().to_string(), "--"]).args(program);
     let prepare = move || {
         fcntl_setfd(&connection, FdFlags::empty())?;
-        // SAFETY: nothing in this process owns those.
-        if duplicates.iter().any(|&it| unsafe { libc::dup2(libc::STDOUT_FILENO, it) } < 0) {
-            return Err(std::io::Error::last_os_error());
-        }
         // A node leaves by itself when its connection closes, but a stopped one must first be woken.
         Ok(process::set_parent_process_death_signal(Some(Signal::CONT))?)
     };

@@ -95,10 +95,8 @@ pub fn style(setting: &Setting) -> Style {
     } else {
         Shape::own_with_tail()
     };
-    let file = file.filter(|_| !whole_lines && !setting.tags_output);
     Style {
-        duplicates: if file.is_some() { setting.ends.duplicates.clone() } else { Vec::new() },
-        file,
+        file: file.filter(|_| !whole_lines && !setting.tags_output),
         whole_lines,
         tagged: setting.tags_output,
         merged: false,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{OwnedFd, RawFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,8 +50,6 @@ pub struct Style {
     pub is_piped: bool,
     /// Standard output is to stay a file, like this one.
     pub file: Option<Shape>,
-    /// The descriptors that are to lead to its stand-in too, and not past that to the file.
-    pub duplicates: Vec<RawFd>,
 }
 
 /// Which worker each process is. A process that is none, such as a worker's child, has no tag.
