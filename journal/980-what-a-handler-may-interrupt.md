@@ -19,7 +19,7 @@ To end it for every program that has a handler lost, since Fortran's and Python'
 So it must begin only where a jump loses nothing: in the program, in a system call, or above one call that another can finish. It could also begin on top of the handler of interrupts, and at the end of a showing or an RPC
 while pauses were still forbidden. The first now blocks the program's signals, and the others hold handlers until they are wholly over.
 
-A jump is noticed at the next trap, fault or tick that comes from another stack than the handlers'. An abandoned fault or join is then ended. Interposing `siglongjmp` lost, since there are other ways to jump.
+A jump is noticed at the next trap, fault or tick that comes from another stack than the handlers'. An abandoned join is then ended, and so is a fault or any other call that waits for no other thread. Interposing `siglongjmp` lost, since there are other ways to jump.
 A wait for a mutex, a condition variable or a barrier may not be left by a jump on one machine either. A thread that does so goes on as if its handler were still running, and is in no checkpoint.
 
 ## A handler can be slower than its timer

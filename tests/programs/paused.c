@@ -27,13 +27,17 @@ static void *await_end(void *unused) {
     return unused;
 }
 
-static pthread_t start_without_alarms(void *(*routine)(void *)) {
-    pthread_t thread;
+static void mask_alarms(int how) {
     sigset_t alarms;
     sigemptyset(&alarms), sigaddset(&alarms, SIGALRM);
-    pthread_sigmask(SIG_BLOCK, &alarms, NULL);
+    pthread_sigmask(how, &alarms, NULL);
+}
+
+static pthread_t start_without_alarms(void *(*routine)(void *)) {
+    pthread_t thread;
+    mask_alarms(SIG_BLOCK);
     CHECK(pthread_create(&thread, NULL, routine, NULL) == 0);
-    pthread_sigmask(SIG_UNBLOCK, &alarms, NULL);
+    mask_alarms(SIG_UNBLOCK);
     return thread;
 }
 
@@ -169,12 +173,64 @@ static void time_reads_out(void) {
 
 static void timed_reads(void) { with_long_pauses(time_reads_out); }
 
+static __thread int is_main;
+
+static void count_in_main(int signal) { CHECK(is_main), alarms++; }
+
+static void await_alarms(void) {
+    enum { ALARMS = 4, SOON_MICROSECONDS = 300000 };
+    for (int turn = 0; turn < ALARMS; turn++)
+        for (ualarm(SOON_MICROSECONDS, 0); alarms == turn;) usleep(10000);
+}
+
+// The reader makes the pauses long, and could take the alarms that come in them. But main has not blocked those.
+static void mains_alarms(void) {
+    pthread_t reader;
+    is_main = 1;
+    signal(SIGALRM, count_in_main);
+    CHECK(pipe(silent) == 0 && pthread_create(&reader, NULL, read_silence, NULL) == 0);
+    fputs("at one\n", stderr);
+    await_alarms();
+    CHECK(write(silent[1], "", 1) == 1 && pthread_join(reader, NULL) == 0);
+}
+
+static pthread_t sleeper;
+static atomic_int jumpers;
+long tries;
+
+// It spends most of its time in the parts of a join that come before the wait. The jump blocks the alarm again, and is noticed
+// at the system call.
+static void *try_to_join(void *unused) {
+    if (!sigsetjmp(way_out, 1)) {
+        mask_alarms(SIG_UNBLOCK);
+        for (ualarm(50000, 0);; tries++) CHECK(pthread_tryjoin_np(sleeper, NULL) == EBUSY);
+    }
+    sched_yield();
+    jumpers++;
+    return await_end(unused);
+}
+
+static void early_jumps(void) {
+    enum { JOINERS = 6 };
+    pthread_t joiners[JOINERS];
+    signal(SIGALRM, jump);
+    mask_alarms(SIG_BLOCK);
+    CHECK(pthread_create(&sleeper, NULL, sleep_for_good, NULL) == 0);
+    for (int index = 0; index < JOINERS; index++) {
+        CHECK(pthread_create(&joiners[index], NULL, try_to_join, NULL) == 0);
+        while (jumpers == index) usleep(1000);
+    }
+    fputs("at one\n", stderr);
+    for (int index = 0; index < JOINERS; index++) CHECK(pthread_join(joiners[index], NULL) == 0);
+}
+
 int main(int argc, char **argv) {
 #define SCENE(name) {#name, name}
     const struct {
         const char *name;
         void (*play)(void);
-    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins), SCENE(main_exits), SCENE(sleeps), SCENE(timed_reads)};
+    } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins), SCENE(main_exits), SCENE(sleeps), SCENE(timed_reads),
+                  SCENE(mains_alarms), SCENE(early_jumps)};
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;
     return 2;

@@ -46,6 +46,16 @@ fn a_signal_that_comes_in_a_pause_ends_the_read_that_it_would_have_ended() {
 }
 
 #[test]
+fn a_signal_that_comes_in_mains_pause_goes_to_no_other_thread() {
+    Play::on(stage_of(PAUSED), OFTEN, "mains_alarms").assert_right();
+}
+
+#[test]
+fn a_thread_that_has_jumped_out_of_the_start_of_a_join_is_still_saved() {
+    Play::on(stage_of(PAUSED), OFTEN, "early_jumps").go_back_to_a_checkpoint().assert_right();
+}
+
+#[test]
 fn nobody_is_kept_waiting_for_a_main_that_has_called_pthread_exit() {
     let play = Play::on(stage_of(PAUSED), OFTEN, "main_exits");
     await_words(&play.job, "the main thread has called pthread_exit");

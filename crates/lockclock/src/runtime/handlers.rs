@@ -127,13 +127,13 @@ pub(super) fn run(handler: &dyn Fn()) {
     });
 }
 
-/// For a thread that has left its handlers by a jump, and so the fault or the join beneath them too. It would count as busy for good,
+/// For a thread that has left its handlers by a jump, and so the short call or the join beneath them too. It would count as busy for good,
 /// and neither show its stores in passing nor pause. A longer wait may not be left so, and stays as if the handler were still running.
 pub(super) fn after_jump() {
     if !pause::was_interrupted() {
         return;
     }
-    if with_driver(|driver| driver.is_in_passing_call() || driver.is_joining()) {
+    if with_driver(|driver| driver.may_leave_call()) {
         super::call(Call::Alive(runtime().welcome.worker)).expect("it is never refused");
     }
     if with_driver(|driver| !driver.is_in_call() && !driver.has_set_aside()) {

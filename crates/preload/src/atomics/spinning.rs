@@ -16,7 +16,7 @@ use super::unblocking::SIGSETXID;
 use super::{code, is_worker, kept, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
-use crate::base::{actions, commons, cuts, single_thread, stop};
+use crate::base::{actions, commons, cuts, signals, single_thread, stop};
 use crate::services::{output, settings, streams};
 use crate::trust::{reentry, strict};
 use crate::{heap, restart};
@@ -193,7 +193,7 @@ fn pass_on_stores() {
 }
 
 extern "C" fn take_signal(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
-    runtime::leaving_deferred(|| tick(info, context));
+    signals::during_tick(context.uc_sigmask.into(), || runtime::leaving_deferred(|| tick(info, context)));
 }
 
 fn tick(info: &siginfo_t, context: &mut ucontext_t) {

@@ -1,18 +1,21 @@
 //! The kernel's names for this process and its threads, and signals to them.
 
 use super::context::{Flag, in_program, is_child, is_rank};
+use super::signal_set::Signals;
 use super::system_call::SystemCall;
 use libc::{c_int, pid_t};
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::AtomicI32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicU64};
 
 /// The kernel's names for the program's thread in this process, and for `main`'s process.
 static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
 static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
 /// The process that a checkpoint has last been brought back in, if any.
 static COPY: AtomicI32 = AtomicI32::new(0);
+/// What [`beneath_tick`] gives.
+static BENEATH_TICK: AtomicU64 = AtomicU64::new(!0);
 /// Whether the program has asked for its id here. Until then a copy of it can do with the real one.
 pub static KNOWS_ITS_ID: Flag = Flag::new();
 /// Whether a threads program has gone back, and has kept the id of a process that is gone.
@@ -73,6 +76,21 @@ pub fn programs_thread() -> pid_t {
 
 pub fn is_programs_thread() -> bool {
     programs_thread() == own_thread()
+}
+
+/// Runs the handler of ticks and interrupts, which blocks the program's signals, and has interrupted code with this mask.
+pub fn during_tick(interrupted: Signals, handler: impl FnOnce()) {
+    if !is_programs_thread() {
+        return handler();
+    }
+    BENEATH_TICK.store(interrupted.0, SeqCst);
+    handler();
+    BENEATH_TICK.store(!0, SeqCst);
+}
+
+/// That mask while the program's thread is in that handler, and otherwise every signal.
+pub fn beneath_tick() -> Signals {
+    Signals(BENEATH_TICK.load(SeqCst))
 }
 
 pub fn mains_process() -> pid_t {

@@ -18,6 +18,7 @@ use libc::{c_int, pid_t};
 use lockclock::runtime::{self, Deadline, user_signals::IgnoringInterrupts};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::user_signal;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
@@ -46,8 +47,16 @@ pub fn await_only(signals: Signals) {
     POLLED_FOR.store(0, SeqCst);
 }
 
+/// The runtime's own uses of libc's `sigprocmask` come here too.
 pub fn note_mask(blocked: Signals) {
-    USUAL_MASK.store(blocked.0, Relaxed);
+    if !is_runtimes(blocked) {
+        USUAL_MASK.store(blocked.0 & signals::beneath_tick().0, Relaxed);
+    }
+}
+
+/// Whether the runtime has set this mask, as in a checkpoint's pause. No program can block that signal.
+fn is_runtimes(mask: Signals) -> bool {
+    mask.has(JOB_ENDED)
 }
 
 pub fn usual_mask() -> Signals {
@@ -157,9 +166,21 @@ pub fn accepts(signal: c_int) -> bool {
 }
 
 fn is_unblocked(signal: c_int) -> bool {
+    kernels_mask().is_some_and(|blocked| !blocked.has(signal))
+}
+
+fn kernels_mask() -> Option<Signals> {
     let status =
         std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).unwrap_or_default();
-    mask_in(&status, "SigBlk:").is_some_and(|blocked| !blocked.has(signal))
+    mask_in(&status, "SigBlk:")
+}
+
+/// What that thread has blocked itself, without what the runtime has for a while. It is all of them if the thread has ended.
+pub(super) fn programs_mask() -> Signals {
+    let earlier = signals::beneath_tick().0;
+    let Some(blocked) = kernels_mask() else { return Signals(!0) };
+    let usual = if is_runtimes(blocked) { usual_mask().0 } else { !0 };
+    Signals(blocked.0 & usual & earlier & signals::beneath_tick().0)
 }
 
 /// Whether it has asked for the signal: by `sigsuspend`, by the mask of a wait for descriptors, or by a `signalfd`.
@@ -169,9 +190,13 @@ pub(super) fn awaits(signal: c_int) -> bool {
         || is_read_here(signal)
 }
 
-/// Takes one of these from those that are pending for the whole program.
+/// Takes one of these from those that are pending for the whole program. One that `main` has not blocked is left to that.
 fn take_one(wanted: Signals) -> Option<Sent> {
-    remote::try_ask(MAIN, take_here, wanted)?
+    let take = |wanted: Signals| match wanted.0 & Signals::pending().0 {
+        0 => None,
+        pending => take_here(Signals(pending & programs_mask().0)),
+    };
+    remote::try_ask(MAIN, take, wanted)?
 }
 
 pub(super) fn take_here(wanted: Signals) -> Option<Sent> {

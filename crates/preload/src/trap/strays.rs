@@ -360,8 +360,16 @@ pub fn watch() -> ! {
         let pending = if may_offer { pending } else { Signals(0) };
         let for_any = Signals(if looks_away >= LOOKS_AWAY { !put_off } else { 0 });
         let (read, news) = READ.with(|(all, news)| (*all, std::mem::replace(news, Signals(0))));
+        let blocked =
+            if pending.0 == 0 || HAS_THREAD_ENDED.get() { pending } else { delivery::programs_mask() };
         for (signal, age) in SIGNALS.zip(&mut ages) {
-            let is_handled = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN || is_fatal(signal);
+            let has_handler = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
+            // Linux leaves it to `main`, however long that is held up, and a handler that jumps relies on that.
+            if pending.has(signal) && !blocked.has(signal) && has_handler() {
+                *age = 1.min(*age);
+                continue;
+            }
+            let is_handled = || has_handler() || is_fatal(signal);
             *age = if pending.has(signal) && !news.has(signal) && (read.has(signal) || is_handled()) {
                 age.wrapping_add(1)
             } else {

@@ -89,7 +89,7 @@ struct Current {
     /// A stand-in has given up pages during it, which other threads may need again.
     has_lost_pages: bool,
     is_passing: bool,
-    is_join: bool,
+    may_be_left: bool,
     barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
     yields_from: Option<Deadline>,
@@ -204,8 +204,9 @@ impl Driver {
         self.current.as_ref().is_some_and(|call| call.is_passing)
     }
 
-    pub fn is_joining(&self) -> bool {
-        self.current.as_ref().is_some_and(|call| call.is_join)
+    /// Whether the call in progress is one that a handler [may jump out of](may_be_left).
+    pub fn may_leave_call(&self) -> bool {
+        self.current.as_ref().is_some_and(|call| call.may_be_left)
     }
 
     /// Whether the call in progress waits for another worker.
@@ -483,7 +484,7 @@ impl Driver {
             is_open: false,
             has_lost_pages: false,
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
-            is_join: matches!(call, Call::Ask(Question::Join(_))),
+            may_be_left: may_be_left(&call),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
@@ -596,6 +597,16 @@ impl Driver {
             self.finished.push((call.number, outcome));
         }
         Ok(())
+    }
+}
+
+/// Whether the next call can bring this one to its end, whatever other workers' programs do. A join is given up for that.
+fn may_be_left(call: &Call) -> bool {
+    match call {
+        Call::Lock(_) | Call::Wait { .. } | Call::Sleep(_) | Call::Watch(_) => false,
+        Call::Ask(Question::Barrier(_) | Question::Leave { .. } | Question::End { .. }) => false,
+        Call::Borrow { waits, .. } => !waits,
+        _ => true,
     }
 }
 
