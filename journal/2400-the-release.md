@@ -1,0 +1,29 @@
+# Release 0.4.0: what it costs, and how it was checked
+
+## Time
+
+`c75f1bf8` and `9ef79292` ran in turn, three times each, on an idle AMD EPYC machine of 32 cores, with the `quick` profile and `--nodes 4 --link 2ms,200M`.
+The programs had `--workers-per-node 4 --on-failure restart`, and gave one digest in all their runs. The later commits undo fixes and mend signals, and were not timed.
+
+| Job | `c75f1bf8` | `9ef79292` |
+|---|---|---|
+| `survey --threads 16 --shots 4 --steps 300`, in seconds | 4.28; 4.03; 4.00 | 4.66; 4.04; 3.97 |
+| the same with `--consistency auto` | 2.34; 1.99; 2.49 | 2.51; 2.45; 1.82 |
+| `gradient --shots 32 --batch 16 --samples 300`, with 16 threads | 2.01; 1.86; 2.01 | 1.91; 1.95; 1.94 |
+| `bench records --seconds 5 --consistency auto`, in sections a second | 13,478; 13,823; 13,912 | 13,688; 13,670; 13,837 |
+| the same with `release`, which ranks now get by default | 3,415; 3,399; 3,359 | 3,380; 3,449; 3,402 |
+| the whole command, for a `main` that makes 1,500 files of two bytes | 5.07; 4.87; 4.85 | 9.38; 9.46; 9.05 |
+
+These agree with [1870](1870-what-the-fixes-cost.md). The slower `survey` of [2240](2240-what-the-later-fixes-cost.md) was run without `--workers-per-node 4`.
+
+## Fixes that were undone
+
+Independent tests of the last fixes showed that five had traded a stop, a wait or a rare fault for a silent one.
+
+| Fix | What it broke |
+|---|---|
+| [Lending ranks the output's file](2310-lending-the-outputs-file.md) | NumPy's ranks erased each other's output, or were stopped |
+| Leaving a stalled reader's output to another process | The script printed into the middle of it |
+| The spool in the place of an inherited `3>&1` | Lines that were appended through `/dev/fd/3` were lost |
+| Resuming into any log with a new inode | An older copy passed, and the output had a gap |
+| Matching variables' names as whole words | Rust and C++ programs kept an old value |
