@@ -1,9 +1,10 @@
-/* Says whether its handler has had SIGTERM. With an argument, a thread's script sends that to the program's id, and with a second only that thread can take it.
+/* Says whether its handler has had SIGTERM. With an argument, a thread's script sends that to the program's id, and a second says who alone can take it: main, or that thread.
    Otherwise the signal is blocked while a script runs commands, until ./sent exists. */
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 static volatile sig_atomic_t taken;
@@ -20,8 +21,10 @@ int main(int count, char **arguments) {
     sigaddset(&term, SIGTERM);
     if (count > 1) {
         sprintf(script, "until [ -e ready ]; do sleep 0.05; done; kill %d; until [ -e taken ]; do sleep 0.05; done", getpid());
+        int is_mains = count > 2 && !strcmp(arguments[2], "to-main");
+        if (is_mains) sigprocmask(SIG_BLOCK, &term, NULL);
         pthread_create(&thread, NULL, run, script);
-        if (count > 2) sigprocmask(SIG_BLOCK, &term, NULL);
+        if (count > 2) sigprocmask(is_mains ? SIG_UNBLOCK : SIG_BLOCK, &term, NULL);
         fclose(fopen("ready", "w"));
         while (!taken) usleep(10000);
         fclose(fopen("taken", "w"));

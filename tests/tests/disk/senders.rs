@@ -7,7 +7,7 @@ const RUN: &str = "./lockclock run --count-main --on-failure restart --rerun-chi
 
 #[test]
 fn that_of_a_threads_script_on_another_node_reaches_the_handler() {
-    for arguments in ["by-a-thread", "by-a-thread to-that-thread"] {
+    for arguments in ["by-a-thread", "by-a-thread to-main", "by-a-thread to-that-thread"] {
         let sandbox = Sandbox::new();
         sandbox.compile("tests/programs/terminated.c", &["-fatomic-volatile"]);
         let outcome = sandbox.shell(&format!("{RUN} -- ./terminated {arguments}")).finish();

@@ -81,7 +81,7 @@ fn the_first_machines_script_goes_on_where_main_has_ended_on_another() {
 
 #[test]
 fn but_not_in_a_list_that_has_moved_only_while_a_child_ran() {
-    let run = "RUN 'touch started; until [ -e taken ]; do sleep 0.01; done'";
+    let run = "RUN 'touch started; until [ -e taken ]; do sleep 0.01; done' :";
     let read = "until [ -e started ]; do sleep 0.01; done; read a <&3; touch taken";
     let before = format!("seq 3 > shots; exec 3< shots; ({read}) & exec {run}");
     let after = format!("exec 3< shots; read a <&3; read b <&3; {run}; cat <&3 > rest");
