@@ -4,6 +4,7 @@
 //! one on which the worker's call will fail too, which is not always so.
 
 use lockclock_sys::warden::{Change, Name};
+use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::RawFd;
@@ -98,9 +99,16 @@ pub fn descriptors_of(pid: u32) -> impl Iterator<Item = RawFd> {
 /// Those by which it has this file open.
 pub fn descriptors_on(pid: u32, file: &fs::Metadata) -> impl Iterator<Item = RawFd> {
     descriptors_of(pid).filter(move |number| {
-        fs::metadata(format!("/proc/{pid}/fd/{number}"))
-            .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+        let (link, wanted) = (format!("/proc/{pid}/fd/{number}"), (file.dev(), file.ino()));
+        cached_identity(&link).is_none_or(|it| it == wanted)
+            && fs::metadata(&link).is_ok_and(|it| (it.dev(), it.ino()) == wanted)
     })
+}
+
+/// A file's device and inode. It asks no server, since that of another file system may never answer.
+fn cached_identity(path: &str) -> Option<(u64, u64)> {
+    let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+    Some((makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
 }
 
 /// Whether it has mapped the file of this name.
