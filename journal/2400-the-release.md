@@ -27,3 +27,26 @@ Independent tests of the last fixes showed that five had traded a stop, a wait o
 | The spool in the place of an inherited `3>&1` | Lines that were appended through `/dev/fd/3` were lost |
 | Resuming into any log with a new inode | An older copy passed, and the output had a gap |
 | Matching variables' names as whole words | Rust and C++ programs kept an old value |
+
+## The check of clients' records
+
+It ran on `079d5133`, which has the last change to the code, with the loads and checkers of an independent test. Their 37 self-tests show that each check can fail.
+The 495 jobs were in C, Rust and Python, in every mode, with atomics, initialisers and handlers within sections. They met 3,888 faults, and made 1.3 million sections.
+
+| Verdict | Jobs |
+|---|---|
+| Right | 461 |
+| A right record, and a stop by a known bug: a holder had died in a section with an atomic or initialiser | 20 |
+| A right record, but all ranks were killed, or one panicked on purpose | 13 |
+| The checker refused the way in which it ended. It was killed under `--run-ahead`, and stopped with 70 and the reason | 1 |
+
+No lost write or wrong read was found. Of [the promises](../tests/known_bugs/PROMISES.md) it checks P1 to P5, 28 others whole, and about 45 in part. Under `restart` it checks only the history that remains.
+It does **not** check traffic, scale and speed (P8 to P12), timing and who is dropped (P46, P117 to P121), or more failures than copies (P116). Nor does it check bad disks, real power cuts, libc, mapped files, children, other programs' files, outside signals, Fortran, C++, libraries, Slurm, real ssh, the tools, security or upgrades.
+
+## Repeating the suites
+
+Ten runs in a row were not made. The end-to-end suites ran twice on `3892d05e`, at loads of 115 to 140 on 32 cores, and the second run passed.
+In the first, one test failed for [a real bug](bugs/restart-mains_signal_went_to_another_thread_during_a_pause.md). Three storms reached their 300 s, of which their reference runs had taken 87 to 184.
+
+The privileged cases failed in three of eight whole runs before the last fixes, [twice in one case](bugs/restart-going_back_waits_for_the_mount_of_a_machine_that_froze_as_it_wrote.md) and [once in another](bugs/tests-a_crashed_machines_srun_cancelled_its_step.md).
+The first never failed alone, so its cause rests on the code and the symptom.
