@@ -113,9 +113,22 @@ static void self_pipe(void) {
     while (poll(&(struct pollfd){ends[0], POLLIN}, 1, -1) < 0) {}
 }
 
+static void *count_ticks(void *unused) {
+    CHECK(pthread_sigmask(SIG_UNBLOCK, &wanted, NULL) == 0);
+    while (count < 20) usleep(10000);
+    return unused;
+}
+
+/* The next tick is pending as soon as one has been taken. */
+static void ticks(void) {
+    block(), catch(SIGALRM);
+    pthread_t thread = start(count_ticks, NULL);
+    ualarm(5000, 5000), finish(thread), ualarm(0, 0);
+}
+
 int main(int count, char **arguments) {
 #define STORY(name) (!strcmp(arguments[1], #name) ? name() : (void)0)
     CHECK(count == 2 && pthread_barrier_init(&barrier, NULL, 2) == 0);
     sigaddset(&wanted, SIGALRM), sigaddset(&wanted, SIGUSR1), sigaddset(&wanted, SIGCHLD);
-    STORY(of_threads), STORY(information), STORY(full_masks), STORY(meter), STORY(self_pipe);
+    STORY(of_threads), STORY(information), STORY(full_masks), STORY(meter), STORY(self_pipe), STORY(ticks);
 }

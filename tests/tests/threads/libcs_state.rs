@@ -191,6 +191,11 @@ fn a_signal_reaches_an_idle_thread_while_main_waits_for_input() {
 }
 
 #[test]
+fn a_timer_that_main_has_blocked_keeps_ticking_in_another_thread() {
+    Program::new("signal_sources.c").compare("", "ticks").success();
+}
+
+#[test]
 fn threads_know_each_others_numbers_names_and_stacks() {
     program().compare_under(&["auto", "release"], "identities");
 }
@@ -335,6 +340,24 @@ fn nor_does_it_call_a_librarys_namesakes_or_take_their_calls() {
         for options in ["", "--on-failure restart"] {
             assert_eq!(program.compare(options, "").success(), "3006003 1.5\n");
         }
+    }
+}
+
+#[test]
+fn a_namesake_that_has_a_version_gets_no_calls_that_ask_for_libcs() {
+    let sandbox = Sandbox::new();
+    let script = sandbox.path("versions");
+    std::fs::write(&script, "PLAYER_1 { global: play; }; PLAYER_2 { global: *; } PLAYER_1;").unwrap();
+    let versions = format!("-Wl,--version-script={}", script.display());
+    let library =
+        sandbox.compile("tests/programs/threads/versioned_library.c", &["-shared", "-fPIC", &versions]);
+    let stranger = sandbox.compile("tests/programs/threads/versioned_stranger.c", &["-shared", "-fPIC"]);
+    let flags = [library.to_str().unwrap(), stranger.to_str().unwrap()];
+    for flags in [&flags[..], &[flags[0], flags[1], "-no-pie", "-fno-pie", "-Wl,-z,now"]] {
+        assert_eq!(
+            Program::with_flags("versioned_user.c", flags).compare("", "").success(),
+            "120 140 0\n-1\n"
+        );
     }
 }
 

@@ -39,6 +39,8 @@ static POLLED_FOR: AtomicU64 = AtomicU64::new(0);
 static USUAL_MASK: AtomicU64 = AtomicU64::new(0);
 /// Those that are to be [echoed](echo).
 static ECHOES: AtomicU64 = AtomicU64::new(0);
+/// Those that the runtime has [taken](take_here) from this process since it [last asked](newly_taken).
+static TAKEN: AtomicU64 = AtomicU64::new(0);
 static MAY_READ: Flag = Flag::new();
 
 /// Says which those are, until the thread next changes its mask or returns from a handler.
@@ -204,8 +206,11 @@ pub(super) fn take_here(wanted: Signals) -> Option<Sent> {
     unsafe {
         let mut info: libc::siginfo_t = std::mem::zeroed();
         let signal = libc::sigtimedwait(&wanted.into(), &mut info, &std::mem::zeroed());
-        if signal > 0 && !runtime::user_signals::admit(&mut info) {
-            return take_here(wanted);
+        if signal > 0 {
+            TAKEN.fetch_or(Signals(0).with(signal).0, Relaxed);
+            if !runtime::user_signals::admit(&mut info) {
+                return take_here(wanted);
+            }
         }
         let origin = Some((&raw const info).cast::<[usize; 6]>().read());
         match restart::termination::divert_early(&info) {
@@ -215,6 +220,11 @@ pub(super) fn take_here(wanted: Signals) -> Option<Sent> {
             Some(true) => take_here(wanted),
         }
     }
+}
+
+/// Those that have been taken here since the last call. If one of them is pending now, that is a later one.
+pub(super) fn newly_taken() -> Signals {
+    Signals(TAKEN.swap(0, Relaxed))
 }
 
 /// Does a `kill` or `sigqueue` that is meant for the program itself. Any thread's process stands for the whole.

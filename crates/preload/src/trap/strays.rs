@@ -45,6 +45,7 @@ const BETWEEN_KEEN_LOOKS: Duration = Duration::from_millis(1);
 const KEEN_LOOKS: u32 = 500;
 /// At how many looks in a row `main` must be found in a wait, or in the same call, to count as waiting.
 const LOOKS_AWAY: u32 = 3;
+const MOST_LOOKS_BETWEEN_OFFERS: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -208,6 +209,12 @@ pub fn pass_on_all() {
     });
 }
 
+/// Whether to offer a signal that has been pending for so many looks. One that nobody takes is offered less often, but a
+/// thread may become willing at any time.
+fn is_due(age: u32) -> bool {
+    age.is_power_of_two() || age != 0 && age.is_multiple_of(MOST_LOOKS_BETWEEN_OFFERS)
+}
+
 /// The life of the thread that looks in another process than `main`'s. At first sight a signal may only be blocked for a moment.
 pub fn watch_own() -> ! {
     let (mut earlier, mut age) = (Signals(0), 0_u32);
@@ -215,13 +222,12 @@ pub fn watch_own() -> ! {
         let is_keen = KEENNESS.fetch_update(Relaxed, Relaxed, |looks| looks.checked_sub(1)).is_ok();
         Deadline::after(if is_keen { BETWEEN_KEEN_LOOKS } else { BETWEEN_LOOKS }).sleep();
         let now = Signals(unclaimed().0 & !runtime::take_handled());
-        // One that nobody wants is offered less and less often.
         let is_ticking = is_keen && now.0 != 0;
         age = if now.0 == earlier.0 { age.wrapping_add(1) } else { 0 };
         if HAS_THREAD_ENDED.get() {
             pass_on(now);
             pass_on_orphans_signals();
-        } else if now.0 != 0 && (is_ticking || age.is_power_of_two()) {
+        } else if now.0 != 0 && (is_ticking || is_due(age)) {
             // Without a handler it ends the program, unless all threads have blocked it.
             let is_fatal = |it| it != libc::SIGCHLD && runtime::action_of(it).sa_sigaction == libc::SIG_DFL;
             pass_on(SIGNALS.filter(|&it| now.has(it) && is_fatal(it)).fold(Signals(0), Signals::with));
@@ -336,7 +342,7 @@ fn is_fatal(signal: c_int) -> bool {
         && runtime::action_of(signal).sa_sigaction == libc::SIG_DFL
 }
 
-/// The life of the thread that looks, which has every signal blocked. One that nobody takes is offered less and less often.
+/// The life of the thread that looks, which has every signal blocked.
 pub fn watch() -> ! {
     let mut ages = [0_u32; u64::BITS as usize];
     let (mut looks_away, mut last_call, mut dying) = (0_u32, 0, Dying::default());
@@ -351,7 +357,7 @@ pub fn watch() -> ! {
             // More threads may take them now.
             ages.iter_mut().for_each(|age| *age = 1.min(*age));
         }
-        let put_off = PUT_OFF.load(Relaxed);
+        let (put_off, taken) = (PUT_OFF.load(Relaxed), delivery::newly_taken());
         let (pending, mut due) = (Signals::pending(), Signals(0));
         PUT_OFF.fetch_and(pending.0 | !put_off, Relaxed);
         // Handlers are slower here. A fast timer's next signal would often find `main` in one, and go to another thread.
@@ -363,6 +369,9 @@ pub fn watch() -> ! {
         let blocked =
             if pending.0 == 0 || HAS_THREAD_ENDED.get() { pending } else { delivery::programs_mask() };
         for (signal, age) in SIGNALS.zip(&mut ages) {
+            if taken.has(signal) {
+                *age = 0;
+            }
             let has_handler = || runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
             // Linux leaves it to `main`, however long that is held up, and a handler that jumps relies on that.
             if pending.has(signal) && !blocked.has(signal) && has_handler() {
@@ -376,7 +385,7 @@ pub fn watch() -> ! {
                 0
             };
             // At its first sight `main` may only have blocked it for a moment.
-            if *age > 1 && age.is_power_of_two() {
+            if *age > 1 && is_due(*age) {
                 due = due.with(signal);
             }
         }

@@ -5,6 +5,7 @@ mod globals;
 mod namesakes;
 mod static_tls;
 mod stubs;
+mod versions;
 
 pub use constructors::{Constructor, Withheld, constructors_in_order};
 pub use lockclock_marking::names::{file_name, stem};

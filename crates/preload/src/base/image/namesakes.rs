@@ -50,13 +50,15 @@ fn avoid_libraries(objects: &[Object], ours: &Object) {
     if !earlier.iter().any(Object::is_this_library) {
         return;
     }
+    let theirs = || earlier.iter().filter(|it| !it.is_this_library());
+    let is_namesake = |file: &Object, name: &CStr| !file.name.is_empty() && !may_wrap(file, name);
     let mut namesakes = BTreeMap::new();
-    for file in earlier.iter().filter(|it| !it.is_this_library()) {
-        for (name, address) in file.functions().filter(|(name, _)| WORDS.contains(name)) {
-            namesakes.entry(name).or_insert((file, address));
+    for file in theirs() {
+        for (name, _) in file.functions().filter(|(name, _)| WORDS.contains(name)) {
+            namesakes.entry(name).or_insert(file);
         }
     }
-    namesakes.retain(|name, (file, _)| !file.name.is_empty() && !may_wrap(file, name));
+    namesakes.retain(|name, file| is_namesake(file, name));
     if namesakes.is_empty() {
         return;
     }
@@ -64,14 +66,21 @@ fn avoid_libraries(objects: &[Object], ours: &Object) {
     let libcs = BEYOND_NAMESAKES.get_or_init(|| namesakes.keys().filter_map(in_libc).collect());
     // SAFETY: each is the function that this library was linked with.
     unsafe { ours.rebind(|name| libcs.get(name).map(|&libcs| ours.symbol(name).unwrap_or(libcs))) };
-    let hidden = namesakes.iter().filter_map(|(name, &(_, address))| Some((ours.symbol(name)?, address)));
-    let (stand_ins, hidden): (Vec<_>, Vec<_>) = hidden.unzip();
     let uses_one = |file: &Object| file.relocated_names().any(|name| namesakes.contains_key(name));
     for file in objects.iter().filter(|it| !it.is_this_library() && uses_one(it)) {
-        // SAFETY: each is the function that the file would have been given without this library.
-        unsafe {
-            file.rebind(|name| namesakes.get(name).map(|&(_, address)| address));
-            file.replace_pointers(&stand_ins, &hidden);
+        let meaning = |&name| {
+            let (library, address) = theirs().find_map(|it| Some((it, it.function_for(file, name)?)))?;
+            is_namesake(library, name).then_some((name, address))
+        };
+        let meant: BTreeMap<_, _> = namesakes.keys().filter_map(meaning).collect();
+        let hidden = meant.iter().filter_map(|(name, &address)| Some((ours.symbol(name)?, address)));
+        let (stand_ins, hidden): (Vec<_>, Vec<_>) = hidden.unzip();
+        if !meant.is_empty() {
+            // SAFETY: each is the function that the file would have been given without this library.
+            unsafe {
+                file.rebind(|name| meant.get(name).copied());
+                file.replace_pointers(&stand_ins, &hidden);
+            }
         }
     }
 }

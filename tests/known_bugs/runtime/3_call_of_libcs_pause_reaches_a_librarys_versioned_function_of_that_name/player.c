@@ -1,1 +1,0 @@
-int NAME(int track) { return track + 100; }

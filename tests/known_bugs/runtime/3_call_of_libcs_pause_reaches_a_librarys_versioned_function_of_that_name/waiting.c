@@ -1,3 +1,0 @@
-#include <unistd.h>
-
-int await_signal(void) { return pause(); }
