@@ -68,6 +68,11 @@ extern "C" fn lockclock_handles_deaths() {
     runtime::handle_deaths();
 }
 
+/// For `lockclock doctor`, which looks in [`lockclock_sys::channel::VERSION_SECTION`].
+#[used]
+#[unsafe(link_section = ".lockclock_channel")]
+static VERSION: usize = lockclock_sys::channel::VERSION;
+
 /// Not in the header: serves a Rust program's own copy of the runtime.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn lockclock_serve(request: *const u8, length: usize, answer: &mut host::Message) -> bool {

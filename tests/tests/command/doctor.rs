@@ -42,3 +42,11 @@ fn the_doctor_refuses_a_program_in_the_same_words_as_its_job() {
     assert!(refusal.contains("-fsanitize=address"), "{refusal}");
     assert_eq!(sandbox.run("doctor ./processes_of_team").failure(), refusal);
 }
+
+#[test]
+fn the_doctor_refuses_the_library_of_another_release() {
+    let sandbox = Sandbox::new();
+    let older = "rm liblockclock.so; cc -shared -x c /dev/null -o liblockclock.so";
+    let doctor = sandbox.shell(&format!("{older}; ./lockclock doctor --port {}", free_ports())).finish();
+    assert!(!doctor.status.success() && doctor.stdout.contains("of another release"), "{doctor:?}");
+}

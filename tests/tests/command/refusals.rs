@@ -115,3 +115,11 @@ fn a_wrapper_that_would_leave_the_program_outside_the_job_is_named() {
         [true, true, false, false]
     );
 }
+
+#[test]
+fn a_rank_with_the_runtime_of_an_older_release_is_told_to_be_built_again() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/older_runtime.c");
+    let job = sandbox.run("run --ranks 1 --on-failure restart -- ./older_runtime");
+    assert!(job.status.code() == Some(70) && job.stderr.contains("build the program again"), "{job:?}");
+}

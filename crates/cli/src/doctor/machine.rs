@@ -4,13 +4,16 @@ use super::Finding;
 use crate::units::show_size;
 use lockclock_node::program::find_library;
 use lockclock_node::seal;
+use lockclock_sys::channel::{VERSION, VERSION_SECTION};
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::pages::{Mechanism, Pages};
 use lockclock_sys::process::{Layout, Recipe};
 use lockclock_sys::{address_space, platform};
+use object::{Object, ObjectSection};
 use rustix::process::{Resource, WaitOptions, getrlimit, waitpid};
 use std::ffi::CString;
 use std::os::unix::ffi::OsStringExt;
+use std::path::Path;
 
 /// Descriptors that a node of a large job needs: two connections for each peer, and one for each worker.
 const AMPLE_DESCRIPTORS: u64 = 4096;
@@ -38,9 +41,22 @@ fn setting(path: &str) -> Option<u64> {
 
 fn library() -> Finding {
     match find_library() {
-        Ok(path) => Finding::fine("library", path.display()),
+        Ok(path) => match is_of_this_release(&path) {
+            Ok(true) => Finding::fine("library", path.display()),
+            Ok(false) => Finding::fatal(
+                "library",
+                format!("{} is of another release than the command; install lockclock again", path.display()),
+            ),
+            Err(error) => Finding::fatal("library", format!("cannot read {}: {error}", path.display())),
+        },
         Err(error) => Finding::fatal("library", error),
     }
+}
+
+fn is_of_this_release(library: &Path) -> anyhow::Result<bool> {
+    let bytes = object::ReadCache::new(std::fs::File::open(library)?);
+    let file = object::File::parse(&bytes)?;
+    Ok(file.section_by_name(VERSION_SECTION).is_some_and(|it| it.data() == Ok(&VERSION.to_ne_bytes())))
 }
 
 /// Starts a process as a node would start a thread's.

@@ -8,6 +8,7 @@ use super::{call_until, joined, privately};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::job::Welcome;
+use lockclock_sys::channel::VERSION;
 use lockclock_sys::clock;
 use lockclock_sys::futex::Deadline;
 use std::ffi::c_void;
@@ -21,7 +22,8 @@ pub type Message = [u8; MESSAGE_BYTES];
 
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Request {
-    Welcome,
+    /// With the program's [`VERSION`]. The answer ends with the library's. Up to 0.3.1 neither had one.
+    Welcome(usize),
     Call(Call, Option<Deadline>),
     /// The program has taken this lock.
     Held(LockId),
@@ -47,9 +49,18 @@ pub(super) fn find() -> Option<&'static Host> {
                 c"lockclock_serve".as_ptr(),
             ))
         }?;
-        Some(Host { serve, welcome: postcard::from_bytes(&ask(serve, &Request::Welcome)?).ok()? })
+        match postcard::from_bytes(&ask(serve, &Request::Welcome(VERSION))?) {
+            Ok((welcome, VERSION)) => Some(Host { serve, welcome }),
+            _ => refuse(),
+        }
     };
     RUNTIME.get().is_none().then(|| privately(|| HOST.get_or_init(look).as_ref())).flatten()
+}
+
+fn refuse() -> ! {
+    super::fatal(format_args!(
+        "the program and the library come from different builds; build the program again"
+    ))
 }
 
 /// A signal's handler may call, so this allocates only for a long name.
@@ -97,7 +108,10 @@ pub fn serve(request: &[u8], answer: &mut Message) -> bool {
             super::watch_atomics();
             true
         }
-        Ok(Request::Welcome) if joined() => postcard::to_slice(super::welcome(), answer).is_ok(),
+        Ok(Request::Welcome(VERSION)) if joined() => {
+            postcard::to_slice(&(super::welcome(), VERSION), answer).is_ok()
+        }
+        Ok(Request::Welcome(_)) | Err(_) if joined() => refuse(),
         Ok(Request::Call(call, deadline)) if joined() => {
             // The program's copy of the runtime knows only the kernel's clock.
             let deadline = deadline.map(|deadline| match deadline {

@@ -15,8 +15,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 pub const MAX_LINES: usize = 16_384;
 
 /// Each file is so much longer than what it holds. A program may carry an older runtime, which compares only that length.
-/// It is to be raised with each release that changes what a worker and its node say.
-const VERSION: usize = 1;
+/// It is to be raised with each release that changes what a worker and its node say, or a Rust rank and the library.
+pub const VERSION: usize = 2;
+/// The section of `liblockclock.so` that holds it.
+pub const VERSION_SECTION: &str = ".lockclock_channel";
 
 /// One worker's part.
 #[repr(C)]
@@ -93,12 +95,18 @@ impl<T: Plain> Mapped<T> {
         Ok((Self::open(&file)?, file))
     }
 
-    pub fn open(file: impl AsFd) -> io::Result<Self> {
-        if fstat(&file)?.st_size as usize != size_of::<T>() + VERSION {
+    /// Fails if the file's maker has another [`VERSION`].
+    pub fn check(file: impl AsFd) -> io::Result<()> {
+        if fstat(file)?.st_size as usize != size_of::<T>() + VERSION {
             return Err(io::Error::other(
                 "the node and the library come from different builds; build the program again",
             ));
         }
+        Ok(())
+    }
+
+    pub fn open(file: impl AsFd) -> io::Result<Self> {
+        Self::check(&file)?;
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel picks a free address, so nothing is replaced.
         let start = unsafe { mmap(null_mut(), size_of::<T>(), access, MapFlags::SHARED, file, 0) }?;

@@ -29,16 +29,25 @@ pub struct Line {
     marker: Marker,
 }
 
+fn parse(description: &str) -> io::Result<[u32; 5]> {
+    let numbers: Option<Vec<u32>> = description.split(',').map(|number| number.parse().ok()).collect();
+    numbers.and_then(|it| it.try_into().ok()).ok_or(io::ErrorKind::InvalidInput.into())
+}
+
 impl Line {
+    /// Fails if the node of the line that `description` names is of another release, as [`Self::inherit`] would.
+    pub fn check(description: &str) -> io::Result<()> {
+        let [_, wires, ..] = parse(description)?;
+        // SAFETY: it is only asked for its length.
+        Mapped::<Wires>::check(unsafe { std::os::fd::BorrowedFd::borrow_raw(wires as i32) })
+    }
+
     /// Takes up the line that `description`, the value of [`super::LINE_VARIABLE`], names, and gives the node's image too.
     ///
     /// # Safety
     /// The descriptors that it names become the line's own, so nothing else may own them.
     pub unsafe fn inherit(description: &str) -> io::Result<(Self, ImageFile)> {
-        let numbers: Option<Vec<u32>> = description.split(',').map(|number| number.parse().ok()).collect();
-        let Some(&[index, wires, board, bell, image]) = numbers.as_deref() else {
-            return Err(io::ErrorKind::InvalidInput.into());
-        };
+        let [index, wires, board, bell, image] = parse(description)?;
         // SAFETY: the caller's promise. They are closed only once they have proved to be ours.
         let [wires, board, bell, image] = [wires, board, bell, image]
             .map(|number| std::mem::ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number as i32) }));

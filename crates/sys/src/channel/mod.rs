@@ -17,7 +17,7 @@ mod switchboard;
 mod wake_thread;
 
 pub use interrupt::{INTERRUPT_SIGNAL, Interrupt};
-pub use layout::MAX_LINES;
+pub use layout::{MAX_LINES, VERSION, VERSION_SECTION};
 pub use line::Line;
 pub use marks::{Change, Flow, Mark, Note, Site, State, Wanted};
 pub use switchboard::{LineId, Plug, Switchboard};

@@ -18,7 +18,7 @@ use descriptors::Descriptors;
 use libc::{c_int, siginfo_t, ucontext_t};
 use lockclock::runtime;
 use lockclock::runtime::pause;
-use lockclock_sys::channel::LINE_VARIABLE;
+use lockclock_sys::channel::{LINE_VARIABLE, Line};
 use lockclock_sys::warden;
 use lockclock_sys::warden::{FromWorker, PAUSE_SIGNAL, ToWorker, encode};
 use std::cell::Cell;
@@ -38,6 +38,12 @@ thread_local! {
 pub fn greet() {
     LazyLock::force(&image::VDSO);
     let Ok(door) = env::var(warden::VARIABLE) else { return };
+    // The warden of another release would misread what follows.
+    if let Ok(line) = env::var(LINE_VARIABLE)
+        && let Err(error) = Line::check(&line)
+    {
+        runtime::fatal(format_args!("cannot join the job: {error}"));
+    }
     *DOOR.lock().expect("never poisoned") = door.clone();
     CONTROL.store(connect(), Relaxed);
     let command = env::var(warden::COMMAND_VARIABLE).unwrap_or_default();
