@@ -58,6 +58,23 @@ static void *use_as_file(void *unused) {
     return unused;
 }
 
+static FILE *notes;
+
+// Each write goes to the end, whatever the offset is.
+static void *seek_in_notes(void *unused) {
+    int file = fileno(notes);
+    NEED(!lseek(file, 0, SEEK_SET) && lseek(file, 3, SEEK_CUR) == 3 && lseek(file, 0, SEEK_CUR) == 3);
+    NEED(lseek(file, -4, SEEK_CUR) == -1 && lseek(file, -2, SEEK_END) == 6);
+    if (!strcmp(call, "cut-notes")) NEED(!ftruncate(file, 4));
+    else puts("more results"), fflush(stdout);
+    NEED(write(file, "one\n", 4) == 4 && dprintf(file, "%ld\n", lseek(file, 0, SEEK_CUR)) > 0);
+    rewind(notes);
+    NEED(fputs("two\n", notes) >= 0 && !fclose(notes));
+    // This one has the same number, and does not append.
+    NEED(dup2(1, file) == file && lseek(file, 1, SEEK_SET) == 1 && write(file, "E", 1) == 1);
+    return unused;
+}
+
 static void *use_links(void *unused) {
     char text[100] = "";
     FILE *log = fopen("links/out", "a"), *input = fopen("links/in", "r"), *null = fopen("links/null", "r");
@@ -80,6 +97,7 @@ int main(int count, char **words) {
     call = words[1];
     if (!strcmp(call, "lines")) return write_lines(words[2][0]), 0;
     if (!strcmp(call, "links")) make_links(), body = use_links;
+    else if (strstr(call, "notes")) puts("results"), fflush(stdout), notes = fopen("/dev/stdout", "a"), body = seek_in_notes;
     else if (!strcmp(call, "writers")) body = run_writers;
     else body = strcmp(call, "sendfile") ? use_as_file : send_scratch;
     if (count > 2) in_thread(body);

@@ -44,3 +44,8 @@ fn the_output_can_be_written_at_an_offset_truncated_and_synced() {
 fn a_threads_link_to_a_standard_stream_means_mains() {
     agrees(&[STOPS], &["links in-thread"], "grep '' file results");
 }
+
+#[test]
+fn a_log_on_dev_stdout_is_appended_to_after_a_seek() {
+    agrees(&[RESTARTS], &["notes", "notes in-thread", "cut-notes", "cut-notes in-thread"], "cat -v file");
+}

@@ -77,7 +77,7 @@ pub fn open(
             make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) }).inspect(
                 |&it| {
                     if is_spooled {
-                        super::real_file::note_reopened(it as c_int);
+                        super::real_file::note_reopened(it as c_int, flags);
                     }
                 },
             )

@@ -1,11 +1,11 @@
 //! Where the job's output is a file, a worker has that file, or a [spool](lockclock_sys::spool) in its place. With
 //! `--tag-output` it has a socket.
 
-use super::{inodes, jobs_inodes};
+use super::{appending, inodes, jobs_inodes};
 use crate::base::context::{Flag, MAIN, is_rank};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
-use crate::remote::{self, descriptors};
+use crate::remote::{self, Carried, descriptors};
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
@@ -38,7 +38,7 @@ pub fn start() {
     IS_SPOOLED.set(is_spool(stdout()));
 }
 
-fn is_spools(file: BorrowedFd) -> bool {
+pub(super) fn is_spools(file: BorrowedFd) -> bool {
     // Only a file in memory has seals, and to ask for them costs less.
     fcntl_get_seals(file).is_ok() && runtime::on_private_stack(move || runtime::privately(|| is_spool(file)))
 }
@@ -67,15 +67,19 @@ pub fn before(call: SystemCall) -> Emulated {
         SYS_fallocate if second as c_int == FALLOC_FL_KEEP_SIZE && state_of(descriptor).is_some() => {
             return Some(Ok(0));
         }
-        SYS_ftruncate => return before_cut(descriptor, u64::try_from(second as i64).ok()?),
+        SYS_ftruncate => {
+            if let made @ Some(_) = before_cut(descriptor, u64::try_from(second as i64).ok()?) {
+                return made;
+            }
+        }
         _ if descriptor == STDOUT_FILENO && may_overwrite(call) => note_sought(),
-        _ => before_call_here(call),
+        _ => {}
     }
-    None
+    before_call_here(call)
 }
 
-/// To be told of each call that this process makes for another thread.
-pub fn before_call_here(call: SystemCall) {
+/// To be told of each call that this process makes for another thread. It answers those that must not be made.
+pub fn before_call_here(call: SystemCall) -> Emulated {
     let descriptor = call.arguments[0] as c_int;
     if IS_SPOOLED.get()
         && !HAS_SOUGHT.get()
@@ -86,6 +90,7 @@ pub fn before_call_here(call: SystemCall) {
     {
         note_sought();
     }
+    appending::before(call)
 }
 
 fn may_overwrite(call: SystemCall) -> bool {
@@ -119,15 +124,21 @@ fn state_of(descriptor: c_int) -> Option<State> {
         let appends = fcntl_getfl(file).ok()?.contains(OFlags::APPEND);
         Some(State { appends, offset: tell(file).ok()?, length: fstat(file).ok()?.st_size as u64 })
     };
+    at_owner(descriptor, find, descriptor)?
+}
+
+/// Has the work done by the process that has one of the program's descriptors.
+fn at_owner<A: Carried, R: Carried>(descriptor: c_int, work: fn(A) -> R, argument: A) -> Option<R> {
     match if is_rank() { None } else { descriptors::owner_of(descriptor) } {
-        Some(owner) => runtime::on_private_stack(move || remote::try_ask(owner, find, descriptor))?,
-        None => runtime::on_private_stack(move || find(descriptor)),
+        Some(owner) => runtime::on_private_stack(move || remote::try_ask(owner, work, argument)),
+        None => runtime::on_private_stack(move || Some(work(argument))),
     }
 }
 
-/// Notes that the program has been given this duplicate for `/dev/stdout`.
-pub(super) fn note_reopened(descriptor: c_int) {
+/// Notes that the program has been given this duplicate for `/dev/stdout`, which it had opened with these flags.
+pub(super) fn note_reopened(descriptor: c_int, flags: c_int) {
     super::flush_own();
+    at_owner(descriptor, appending::note, (descriptor, flags));
     REOPENED_AT.store(state_of(descriptor).map_or(0, |it| it.offset), Relaxed);
     REOPENED.store(descriptor, Relaxed);
 }
