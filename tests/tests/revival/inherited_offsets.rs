@@ -42,19 +42,24 @@ fn it_is_rewound_for_a_child_that_was_still_running() {
     assert_eq!(play.job.finish().success(), "2\n");
 }
 
-/// Runs a job whose first machine is lost and comes back. Its two scripts, and that of the others, have `RUN` for the command.
-fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbox {
-    let sandbox = stage_of(PROGRAM);
+/// Gives what starts the script of one of three machines. That has `RUN` for the command.
+fn machines(sandbox: &Sandbox, checkpoints: &str) -> impl Fn(u32, &str) -> Running {
     let name = sandbox.job_name();
     sandbox.write_key("key", format!("the key of {name}"));
     // No other test is dealt this port meanwhile.
     let claim = std::net::TcpListener::bind("127.0.37.9:0").unwrap();
-    let hosts = format!("127.0.37.1,127.0.37.2,127.0.37.3 --port {}", claim.local_addr().unwrap().port());
-    let start = |index, script: &str| {
+    move |index, script| {
+        let hosts = format!("127.0.37.1,127.0.37.2,127.0.37.3 --port {}", claim.local_addr().unwrap().port());
         let options = format!("--host-index {index} --key-file key --name {name} {checkpoints}");
         let run = format!("./lockclock run --hosts {hosts} {options} --on-failure restart -- ./relapses");
         sandbox.shell(&script.replace("RUN", &run))
-    };
+    }
+}
+
+/// Runs a job whose first machine is lost and comes back, with its two scripts and that of the others.
+fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbox {
+    let sandbox = stage_of(PROGRAM);
+    let start = machines(&sandbox, checkpoints);
     let (lost, others) = (start(0, before), [1, 2].map(|index| start(index, elsewhere)));
     await_words(&lost, "at one");
     if checkpoints == OFTEN {
@@ -66,6 +71,7 @@ fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbo
     await_words(&first, "running without this machine");
     fs::write(sandbox.path("one"), "").unwrap();
     others.into_iter().chain([first]).for_each(|it| drop(it.finish().success()));
+    drop(start);
     sandbox
 }
 
@@ -87,4 +93,21 @@ fn but_not_in_a_list_that_has_moved_only_while_a_child_ran() {
     let after = format!("exec 3< shots; read a <&3; read b <&3; {run}; cat <&3 > rest");
     let sandbox = move_main(OFTEN, [&before, &after, &format!("exec {run}")]);
     assert_eq!(fs::read_to_string(sandbox.path("rest")).unwrap(), "3\n");
+}
+
+/// The first machine hears nothing of the others, so the test adds what `main` would have added there.
+#[test]
+fn a_first_machine_that_leaves_the_job_has_its_script_go_on_at_the_end_of_a_table() {
+    let sandbox = stage_of(PROGRAM);
+    let start = machines(&sandbox, NEVER);
+    let run = "env --default-signal=QUIT RUN & echo $! >pid; wait";
+    let first = start(0, &format!("ulimit -c 0; exec 3<>table 4<>list; {run}; echo end >&3; cat <&4"));
+    let others = [1, 2].map(|index| start(index, "exec RUN 3<>table 4<>list"));
+    await_words(&first, "at one");
+    let pid = eventually("its id", || fs::read_to_string(sandbox.path("pid")).ok()?.trim().parse().ok());
+    others.iter().for_each(|it| signal(it.pid(), Signal::STOP));
+    sandbox.shell("echo second >>table; echo unused >>list").finish().success();
+    signal(pid, Signal::QUIT);
+    assert_eq!(first.finish().success(), "unused\n");
+    assert_eq!(fs::read_to_string(sandbox.path("table")).unwrap(), "first\nsecond\nend\n");
 }

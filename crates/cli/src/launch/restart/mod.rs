@@ -10,7 +10,7 @@
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `beginnings` | what a worker that starts or comes back is given of its earlier runs |
-//! | `offsets` | where the program leaves the files that its command was given |
+//! | `offsets`, `extended` | where the program leaves the files that its command was given |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
@@ -25,6 +25,7 @@ mod boards;
 mod budget;
 mod connections;
 mod dismissals;
+mod extended;
 mod files;
 mod folder;
 pub mod head;
@@ -116,5 +117,6 @@ fn attend_to_signals(report: Arc<Report>) {
         let ending = Ending { status: Interrupted(signal).status(), reason: None };
         report.deliver(Outcome { ending, picture: None, has_left: true }).unwrap_or_else(say);
         end_descendants(&strangers);
+        extended::move_to_ends();
     });
 }

@@ -131,6 +131,9 @@ pub fn run(
             .wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
         thread::sleep(LAST_BEAT_TIME);
         offsets::adopt(&warden);
+        if warden.with(|state| state.logic.agreement.has_given_up()) {
+            super::extended::move_to_ends();
+        }
     } else if has_left {
         anyhow::bail!(ending.reason.unwrap_or_default());
     } else if let Some(term) = warden.term() {

@@ -161,6 +161,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             FromWorker::Change(change) => {
                 if let Change::InheritedOffset(file, _) = change {
                     offsets::note_use(term, id, pid, file)?;
+                    super::extended::note_use(term, pid, file);
                 }
                 if matches!(change, Change::Spawn | Change::Reaped) && term.warden.folder.is_some() {
                     let children = term.with(|state| state.run.workers.children.clone())?;

@@ -1,9 +1,8 @@
 #include "common.h"
 
 int main(void) {
-    dprintf(3, "shot 1\n");
     sleep(1);
     fprintf(stderr, "at shot\n");
     await("shot");
-    dprintf(3, "shot 2\n");
+    dprintf(3, "shot 1\nshot 2\n");
 }
