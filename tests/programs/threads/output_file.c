@@ -68,10 +68,10 @@ static void *seek_in_notes(void *unused) {
     if (!strcmp(call, "cut-notes")) NEED(!ftruncate(file, 4));
     else puts("more results"), fflush(stdout);
     NEED(write(file, "one\n", 4) == 4 && dprintf(file, "%ld\n", lseek(file, 0, SEEK_CUR)) > 0);
-    rewind(notes);
+    NEED(!lseek(file, 0, SEEK_SET));
     NEED(fputs("two\n", notes) >= 0 && !fclose(notes));
     // This one has the same number, and does not append.
-    NEED(dup2(1, file) == file && lseek(file, 1, SEEK_SET) == 1 && write(file, "E", 1) == 1);
+    NEED(dup(1) == file && lseek(file, 1, SEEK_SET) == 1 && write(file, "E", 1) == 1);
     return unused;
 }
 
@@ -97,7 +97,7 @@ int main(int count, char **words) {
     call = words[1];
     if (!strcmp(call, "lines")) return write_lines(words[2][0]), 0;
     if (!strcmp(call, "links")) make_links(), body = use_links;
-    else if (strstr(call, "notes")) puts("results"), fflush(stdout), notes = fopen("/dev/stdout", "a"), body = seek_in_notes;
+    else if (strstr(call, "notes")) puts("results"), fflush(stdout), rewind(notes = fopen("/dev/stdout", "a")), body = seek_in_notes;
     else if (!strcmp(call, "writers")) body = run_writers;
     else body = strcmp(call, "sendfile") ? use_as_file : send_scratch;
     if (count > 2) in_thread(body);

@@ -31,6 +31,14 @@ pub(super) fn before(call: SystemCall) -> Emulated {
         SYS_writev,
     };
     let ([first, second, third, ..], descriptor) = (call.arguments, DESCRIPTOR.load(Relaxed));
+    if descriptor >= 0
+        && matches!(call.number, libc::SYS_dup | libc::SYS_fcntl)
+        && !is_spools(borrow(descriptor))
+    {
+        // Another thread's `fclose` is not seen, and this call may give the number to another duplicate.
+        DESCRIPTOR.store(-1, Relaxed);
+        return None;
+    }
     let subject = if matches!(call.number, SYS_dup2 | SYS_dup3) { second } else { first };
     if descriptor < 0 || subject as c_int != descriptor {
         return None;
