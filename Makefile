@@ -60,6 +60,8 @@ uninstall:
 		share/man/man1/lockclock.1 share/man/man1/lockclock-*.1 share/bash-completion/completions/lockclock \
 		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 
+# A test is a cluster whose nodes spin as if the machine were theirs, so one for each core would starve the others.
+test: export RUST_TEST_THREADS ?= $(shell echo $$((2 + $$(nproc) / 4)))
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs quick
 	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
