@@ -1,0 +1,1 @@
+int NAME(int track) { return track + 100; }

@@ -1,0 +1,3 @@
+#include <unistd.h>
+
+int await_signal(void) { return pause(); }
