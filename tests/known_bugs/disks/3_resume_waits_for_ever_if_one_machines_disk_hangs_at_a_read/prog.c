@@ -1,0 +1,6 @@
+#include "gate.h"
+
+int main(void) {
+    gate("end");
+    return puts("done") < 0;
+}
