@@ -123,6 +123,12 @@ fn no_worker_is_saved_while_it_passes_the_signal_on() {
     });
 }
 
+fn with_many_ancestors(script: &str) -> String {
+    format!(
+        "sh -c 'descend() {{ if [ $1 = 0 ]; then {script}; else (descend $(($1 - 1))); fi; :; }}; descend 200'"
+    )
+}
+
 /// A copy that went on passing it to the warden would stop the resumed job. The sender has so many ancestors that the
 /// request for a pause comes while the workers look at those.
 #[test]
@@ -132,11 +138,23 @@ fn no_worker_is_saved_with_sigterm_in_its_hands() {
         let running = job.start_and_rest(NO_CHECKPOINTS);
         let workers = family(running.pid()).into_iter().filter(is_worker);
         let targets: String = workers.chain([running.pid()]).map(|pid| format!(" {pid}")).collect();
-        let descend =
-            format!("descend() {{ if [ $1 = 0 ]; then kill{targets}; else (descend $(($1 - 1))); fi; :; }}");
-        job.shell(&format!("sh -c '{descend}; descend 200'"));
+        job.shell(&with_many_ancestors(&format!("kill{targets}")));
         assert_stopped_at(running.finish(), 1);
         job.assert_resumes("");
+    }
+}
+
+/// Likewise. A copy would only go on dying.
+#[test]
+fn nor_with_a_signal_that_is_about_to_kill_it() {
+    for (which, options) in [("HUP", ""), ("USR1", ""), ("HUP", "--ranks 1"), ("USR1", "--ranks 1")] {
+        let job = Stoppable::new("20");
+        let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} {options}"));
+        let main = eventually("main", || job.sandbox.status()?["nodes"][0]["workers"][0].as_u64());
+        let signals = format!("kill -{which} {main}; kill {}", running.pid());
+        job.shell(&with_many_ancestors(&format!("{signals}; while kill -0 {main}; do sleep 0.01; done")));
+        running.finish().failure();
+        job.assert_resumes(options);
     }
 }
 

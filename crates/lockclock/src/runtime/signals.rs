@@ -36,6 +36,8 @@ type LastWords = (fn(), &'static [c_int]);
 const DEFAULT: sigaction = unsafe { zeroed() };
 /// What the program asked for.
 static ACTIONS: ForkSafe<[sigaction; SIGNALS]> = ForkSafe::new([DEFAULT; SIGNALS]);
+/// Whether each of those is the default. A handler that another may interrupt must not hold their lock.
+static IS_DEFAULT: [AtomicBool; SIGNALS] = [const { AtomicBool::new(true) }; _];
 /// What the kernel is to call for faults, whatever the program asks for.
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
@@ -225,6 +227,7 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
                 DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
             }
             new.inspect(|new| readiness::note_handler(signal, has_handler(new)));
+            new.inspect(|new| IS_DEFAULT[signal as usize].store(new.sa_sigaction == SIG_DFL, Relaxed));
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
     })
@@ -232,13 +235,15 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
 
 /// What the kernel is told when the program asks for `action`.
 fn interposed(signal: c_int, action: sigaction) -> sigaction {
+    // A checkpoint must not have a process that is on its way to die. Every copy would do the same.
+    let kills = action.sa_sigaction == SIG_DFL && TERMINATIONS.contains(&signal);
     let mut action = relayed(signal, action);
     // A signal that is diverted must end no call, and no checkpoint may have it half way through the relay.
     if is_diverted(signal) && has_handler(&action) {
         action.sa_flags |= libc::SA_RESTART;
         // SAFETY: the set is whole.
         held_off().for_each(|other| _ = unsafe { libc::sigaddset(&mut action.sa_mask, other) });
-    } else if holds_pause_off(signal) && has_handler(&action) {
+    } else if (kills || holds_pause_off(signal)) && has_handler(&action) {
         // SAFETY: likewise.
         unsafe { libc::sigaddset(&mut action.sa_mask, PAUSE_SIGNAL) };
     }
@@ -370,6 +375,12 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // The action's mask holds a pause off only until a change of the mask is trapped.
+    let work = || deliver_on_own_stack(signal, info, context);
+    if is_fatal(signal) { pause::forbidden(work) } else { work() }
+}
+
+fn deliver_on_own_stack(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // Leaving a stack allocates. A signal that is deferred comes here again.
     let may_leave =
         || Heap::is_in_use() && joined() && !inside() && !holds_handlers() && !is_child_of_vfork();
@@ -405,15 +416,14 @@ fn deliver(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if signal == libc::SIGTERM && joined() && DIVERSION.get().is_some_and(|divert| divert(unsafe { &*info }))
     {
         return;
-    } else if holds_pause_off(signal) {
-        // SAFETY: likewise.
-        undivert(signal, unsafe { &mut *context.cast() });
-    }
-    if is_fatal_request(signal) {
+    } else if is_fatal_request(signal) {
         if !has_last_words(signal) {
             return die(signal);
         }
         FATAL_REQUEST.store(signal, Relaxed);
+    } else if holds_pause_off(signal) {
+        // SAFETY: likewise.
+        undivert(signal, unsafe { &mut *context.cast() });
     }
     RELAYED.set(RELAYED.get() + 1);
     if holds_handlers() {
@@ -441,10 +451,10 @@ fn deliver(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     change_mask(libc::SIG_UNBLOCK, FAULTS);
     // SAFETY: the kernel passes it.
     let is_taken = reserved_handler(signal).is_some_and(|handler| as_handler(|| handler(unsafe { &*info })));
-    let is_fatal = || is_relayed_by_default(signal) || reserved_handler(signal).is_some();
+    let kills = || is_relayed_by_default(signal) || reserved_handler(signal).is_some();
     if !is_taken
         && !run_handler(signal, info, context)
-        && is_fatal()
+        && kills()
         && action_of(signal).sa_sigaction == SIG_DFL
     {
         if has_last_words(signal) || !user_signal::PASSED.contains(&signal) {
@@ -454,11 +464,14 @@ fn deliver(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     }
 }
 
-/// Whether a signal asks for an end, and the program has no other answer than to die.
+/// Whether a signal asks for an end, and [is fatal](is_fatal).
 fn is_fatal_request(signal: c_int) -> bool {
-    user_signal::ENDING.contains(&signal)
-        && !is_child_of_vfork()
-        && ACTIONS.try_lock().is_some_and(|it| it[signal as usize].sa_sigaction == SIG_DFL)
+    user_signal::ENDING.contains(&signal) && is_fatal(signal)
+}
+
+/// Whether the program has no other answer to one of [`TERMINATIONS`] than to die.
+fn is_fatal(signal: c_int) -> bool {
+    TERMINATIONS.contains(&signal) && IS_DEFAULT[signal as usize].load(Relaxed) && !is_child_of_vfork()
 }
 
 /// Such a signal, if the process is on its way to die of one.

@@ -29,10 +29,7 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         libc::SYS_rt_sigaction if first == PAUSE_SIGNAL as usize && restart::is_active() => {
             return Some(Ok(0));
         }
-        // The runtime's own action for it holds a pause off.
-        libc::SYS_rt_sigaction
-            if ENDING.contains(&(first as c_int)) && restart::is_active() && runtime::inside() =>
-        {
+        libc::SYS_rt_sigaction if restart::is_active() && runtime::inside() && holds_pause_off(call) => {
             return None;
         }
         // `system` would have the kernel discard it, and the command's duplicate would then pass for a new one.
@@ -76,6 +73,12 @@ pub fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
         *set = opened(*set);
     }
     None
+}
+
+/// Whether an action that the runtime sets is meant to: for a signal that asks for an end, or for one that the program would die of.
+fn holds_pause_off(call: SystemCall) -> bool {
+    let blocks_only_pause = |[_, _, _, blocked]: [u64; 4]| blocked == Signals(0).with(PAUSE_SIGNAL).0;
+    ENDING.contains(&(call.arguments[0] as c_int)) || call.words(1).is_some_and(blocks_only_pause)
 }
 
 fn polls(call: SystemCall) -> bool {
