@@ -1,9 +1,15 @@
-//! `--profile`. Each program has one cause of slowness planted, on a link so slow that no load could hide it.
+//! `--profile`. Each program has one cause of slowness planted, and its row must have the time that the link or its sleep takes.
+//!
+//! A busy machine can add any time to any row. So advice is checked against the rows, and its rules have unit tests.
 
 use crate::support::*;
 use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, repository, signal};
 use serde_json::Value;
 use std::fs;
+
+/// The share of the wall time that a cause must lose to get advice.
+const WORTH_A_WORD: f64 = 0.15;
+const MIB: f64 = (1 << 20) as f64;
 
 /// Compiles a program, and gives the place of its line that ends in this comment.
 fn prepare(sandbox: &Sandbox, program: &str, comment: &str) -> String {
@@ -13,13 +19,76 @@ fn prepare(sandbox: &Sandbox, program: &str, comment: &str) -> String {
     format!("{program}.c:{}", 1 + text.lines().position(|line| line.ends_with(comment)).unwrap())
 }
 
-fn report(sandbox: &Sandbox) -> Value {
-    serde_json::from_slice(&fs::read(sandbox.path("r.json")).unwrap()).unwrap()
+fn number(value: &Value) -> f64 {
+    value.as_f64().unwrap()
 }
 
-/// Checks that the table's first row has the planted line and its advice has those words, and gives the report.
+/// A job's profile, as reported and as printed.
+struct Profiled {
+    report: Value,
+    table: String,
+}
+
+impl Profiled {
+    /// Checks that the rows are in order and add up, and that the table ends with the report's advice.
+    #[track_caller]
+    fn read(sandbox: &Sandbox, finished: &Finished) -> Self {
+        let report = serde_json::from_slice(&fs::read(sandbox.path("r.json")).unwrap()).unwrap();
+        let job = Self { report, table: finished.stderr.clone() };
+        let (table, places) = (&job.table, job.rows().split_last().unwrap().1);
+        assert!(places.is_sorted_by_key(|row| -number(&row["lost_s"])), "{table}");
+        assert!((job.sum("wall_s", |_| true) / job.figure("wall_s") - 1.0).abs() < 0.1, "{table}");
+        let printed = table.lines().skip_while(|line| !line.contains("times the speed")).nth(1);
+        assert!(job.advice().is_none_or(|advice| printed == Some(advice)), "{table}");
+        job
+    }
+
+    fn figure(&self, name: &str) -> f64 {
+        number(&self.report["profile"][name])
+    }
+
+    fn advice(&self) -> Option<&str> {
+        self.report["profile"]["advice"].as_str()
+    }
+
+    fn rows(&self) -> &[Value] {
+        self.report["profile"]["rows"].as_array().unwrap()
+    }
+
+    #[track_caller]
+    fn row(&self, kind: &str, place: &str) -> &Value {
+        self.rows().iter().find(|row| row["kind"] == kind && row["place"] == place).expect(&self.table)
+    }
+
+    /// One figure of all rows of some kinds together.
+    fn sum(&self, name: &str, counts: fn(&str) -> bool) -> f64 {
+        let rows = self.rows().iter().filter(|row| counts(row["kind"].as_str().unwrap()));
+        rows.map(|row| number(&row[name])).sum()
+    }
+
+    /// The seconds that all threads have computed.
+    fn work(&self) -> f64 {
+        self.figure("speedup") * self.figure("wall_s")
+    }
+
+    /// Checks that the row has at least so many seconds in these columns. Unless the machine has lost
+    /// more elsewhere, it must also lead the table, and have advice with those words.
+    #[track_caller]
+    fn assert_found(&self, row: &Value, columns: &[&str], least_s: f64, advice: &str) {
+        let (table, lost) = (&self.table, number(&row["lost_s"]));
+        let waited: f64 = columns.iter().map(|&column| number(&row[column])).sum();
+        assert!(waited >= least_s, "{row}\n{table}");
+        if *row == self.rows()[0] && waited > lost / 2.0 && lost >= WORTH_A_WORD * self.figure("wall_s") {
+            let first_row = table.lines().skip_while(|line| !line.contains("WALL")).nth(1).unwrap();
+            assert!(first_row.contains(row["place"].as_str().unwrap()), "{table}");
+            assert!(self.advice().is_some_and(|it| it.contains(advice)), "{table}");
+        }
+    }
+}
+
+/// Runs a program, and gives its profile and the row of that kind for its planted line.
 #[track_caller]
-fn assert_found(program: &str, options: &str, advice: &str) -> Value {
+fn run_planted(program: &str, options: &str, kind: &str) -> (Profiled, Value) {
     let sandbox = Sandbox::new();
     let planted = prepare(&sandbox, program, "// planted");
     let mut command =
@@ -27,76 +96,82 @@ fn assert_found(program: &str, options: &str, advice: &str) -> Value {
     // Ordered stores would be a second cause.
     command.env("LOCKCLOCK_TRUST", "all");
     let finished = Running::start(command.env("OMP_NUM_THREADS", "4")).finish();
-    let (table, report) = (finished.stderr.clone(), report(&sandbox));
+    let job = Profiled::read(&sandbox, &finished);
     finished.success();
-    let first_row = table.lines().skip_while(|line| !line.contains("WALL")).nth(1).unwrap();
-    assert!(first_row.contains(&planted) && report["profile"]["rows"][0]["place"] == planted, "{table}");
-    let last_line = table.lines().last().unwrap();
-    assert!(last_line.contains(advice) && report["profile"]["advice"] == last_line, "{table}");
-    report
+    let row = job.row(kind, &planted).clone();
+    (job, row)
 }
 
 #[test]
 fn planes_that_are_dealt_round_the_threads() {
-    let report = assert_found("cyclic", "--link 2ms,100M --run-ahead", "schedule(static, 1)");
-    assert_eq!(report["profile"]["rows"][0]["data"], "the allocation at cyclic.c:7");
+    let (job, row) = run_planted("cyclic", "--link 2ms,100M --run-ahead", "region");
+    assert!(row["data"] == "the allocation at cyclic.c:7" && row["passes"] == 12.0, "{row}");
+    assert!(number(&row["bytes"]) > 24.0 * MIB, "{row}");
+    job.assert_found(&row, &["faults_s", "barrier_s"], 0.3, "schedule(static, 1)");
 }
 
 #[test]
 fn a_critical_in_an_inner_loop() {
-    let report = assert_found("critical", "--link 2ms", "once after the loop");
-    assert_eq!(report["busiest_locks"][0]["taken_at"], report["profile"]["rows"][0]["place"]);
+    let (job, row) = run_planted("critical", "--link 2ms", "call");
+    assert!(job.report["busiest_locks"][0]["taken_at"] == row["place"] && row["passes"] == 100.0, "{row}");
+    job.assert_found(&row, &["locks_s"], 0.2, "once after the loop");
 }
 
 #[test]
 fn main_reading_a_whole_array_in_each_step() {
-    assert_found(
-        "scan",
-        "--link 2ms,30M --on-failure restart --checkpoint-every 1h",
-        "main alone goes through the allocation at scan.c:7",
-    );
+    let options = "--link 2ms,30M --on-failure restart --checkpoint-every 1h --failure-timeout 60s";
+    let (job, row) = run_planted("scan", options, "serial_fault");
+    // Most steps' pages come with the barrier before, and not by faults.
+    assert!(row["data"] == "the allocation at scan.c:7" && number(&row["bytes"]) > 32.0 * MIB, "{row}");
+    let advice = "main alone goes through the allocation at scan.c:7";
+    job.assert_found(&row, &["faults_s", "barrier_s"], 0.5, advice);
 }
 
 #[test]
 fn steps_that_are_shorter_than_a_round_trip() {
-    assert_found("short_steps", "--link 5ms", "do more between two barriers");
+    let (job, row) = run_planted("short_steps", "--link 5ms", "region");
+    assert!(row["passes"] == 150.0 && number(&row["barrier_s"]) >= 0.4, "{row}");
+    if number(&row["computing_s"]) < number(&row["barrier_s"]) {
+        job.assert_found(&row, &["barrier_s"], 0.4, "do more between two barriers");
+    }
 }
 
 #[test]
 fn frees_that_every_machine_must_hear_of() {
-    let report = assert_found("frees", "--link 5ms --run-ahead --consistency auto", "allocate it once");
-    assert_eq!(report["profile"]["rows"][0]["kind"], "discard");
+    let (job, row) = run_planted("frees", "--link 5ms --run-ahead --consistency auto", "discard");
+    job.assert_found(&row, &["faults_s"], 0.5, "allocate it once");
 }
 
 #[test]
 fn one_slow_machine() {
-    let report = assert_found("slow_machine", "", "the others wait for 127.0.0.3");
-    assert_eq!(report["profile"]["rows"][0]["slowest_host"], "127.0.0.3");
+    let (job, row) = run_planted("slow_machine", "", "region");
+    assert!(row["passes"] == 5.0 && number(&row["wall_s"]) >= 1.5, "{row}");
+    // The threads sleep for 3 s in all. Another is the last in a step only if it is 0.2 s late.
+    let overslept = job.work() - job.sum("computing_s", |kind| kind == "serial") - 3.0;
+    if overslept + number(&row["faults_s"]) + number(&row["locks_s"]) < 0.2 {
+        assert_eq!(row["slowest_host"], "127.0.0.3");
+        job.assert_found(&row, &["imbalance_s"], 0.65, "the others wait for 127.0.0.3");
+    }
 }
 
-/// Checks that the profile has at least so many of the steps of all four threads of `./sound`, and no advice.
+/// Checks that the profile has at least so many of the steps of all four threads of `./sound`,
+/// and no advice, unless the machine has really kept them waiting.
 #[track_caller]
 fn assert_sound(sandbox: &Sandbox, finished: &Finished, steps: f64) {
-    let (profile, table) = (&report(sandbox)["profile"], &finished.stderr);
-    let rows = profile["rows"].as_array().unwrap();
-    let stepping = rows.iter().find(|row| row["place"] == "sound.c:14").expect(table);
-    let number = |value: &Value| value.as_f64().unwrap();
-    assert!(table.contains("up to the barrier at sound.c:14") && profile["advice"].is_null(), "{table}");
-    assert!(number(&stepping["computing_s"]) > 0.4 * steps, "{table}");
-    assert!(number(&profile["speedup"]) * number(&profile["wall_s"]) >= 4.0 * 0.5 * steps, "{table}");
-    let sum: f64 = rows.iter().map(|row| number(&row["wall_s"])).sum();
-    assert!((sum / number(&profile["wall_s"]) - 1.0).abs() < 0.1, "{table}");
+    let job = Profiled::read(sandbox, finished);
+    let (table, stepping) = (&job.table, job.row("barrier", "sound.c:14"));
+    assert!(table.contains("up to the barrier at sound.c:14"), "{table}");
+    assert!(number(&stepping["computing_s"]) > 0.4 * steps && job.work() >= 4.0 * 0.5 * steps, "{table}");
+    let waited = job.sum("lost_s", |kind| matches!(kind, "barrier" | "call"));
+    assert!(job.advice().is_none() || waited >= WORTH_A_WORD * job.figure("wall_s"), "{table}");
 }
 
 #[test]
 fn a_sound_program_gets_no_advice() {
     let sandbox = Sandbox::new();
     prepare(&sandbox, "sound", "// all the time");
-    assert_sound(
-        &sandbox,
-        &sandbox.run("run --nodes 4 --on-failure continue --profile --report r.json -- ./sound"),
-        4.0,
-    );
+    let options = "--on-failure continue --failure-timeout 60s --profile --report r.json";
+    assert_sound(&sandbox, &sandbox.run(&format!("run --nodes 4 {options} -- ./sound")), 4.0);
 }
 
 /// Starts `./sound` on two machines that have a launcher each.

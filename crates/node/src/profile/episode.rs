@@ -2,6 +2,8 @@
 //!
 //! The member that was busy for longest held up the others, so the episode's time goes to whatever that one did. What it
 //! computed beyond the members' mean is imbalance. The time that is left over is the barrier's own.
+//!
+//! Members that were cut short on their way, each when its node was last heard from, have waited for nobody.
 
 use super::Measure::{Barrier, Bytes, Computing, Faults, Imbalance, Passes, Span};
 use super::{Cost, Fault, Kind, Location, Profile};
@@ -65,6 +67,9 @@ pub struct Episode {
     total_duration: u64,
     total_computing: u64,
     most_computing: u64,
+    /// How many members have come to the barrier, and what those have computed.
+    waiters: u64,
+    waiters_computing: u64,
     /// `main`'s phase, if nothing but this episode's members runs meanwhile.
     mains: Option<Phase>,
 }
@@ -72,12 +77,15 @@ pub struct Episode {
 impl Episode {
     /// One member's part.
     pub fn new(phase: Phase, location: Location, slot: Slot, members: u32, is_whole_job: bool) -> Self {
+        let waiters = phase.own.cost[Passes];
         Self {
             members,
             arrived: 1,
             total_duration: phase.duration,
             total_computing: phase.computing(),
             most_computing: phase.computing(),
+            waiters,
+            waiters_computing: waiters * phase.computing(),
             mains: is_whole_job.then(|| Phase { own: Charge::default(), others: Vec::new(), ..phase }),
             last: (phase, location, slot),
         }
@@ -88,6 +96,8 @@ impl Episode {
         self.total_duration += other.total_duration;
         self.total_computing += other.total_computing;
         self.most_computing = self.most_computing.max(other.most_computing);
+        self.waiters += other.waiters;
+        self.waiters_computing += other.waiters_computing;
         self.mains = self.mains.take().or(other.mains);
         if other.last.0.busy > self.last.0.busy {
             self.last = other.last;
@@ -106,7 +116,7 @@ impl Episode {
             Some(mains) => (mains.duration, mains.bytes, mains.pushed),
             None => (self.total_duration / arrived, phase.bytes, None),
         };
-        let excess = phase.computing().saturating_sub(self.total_computing / arrived);
+        let excess = (phase.computing() * self.waiters).saturating_sub(self.waiters_computing) / arrived;
         let Phase { mut own, others, busy, .. } = phase;
         let imbalance = excess.min(own.cost[Computing]);
         own.cost[Computing] -= imbalance;
@@ -145,22 +155,68 @@ mod tests {
 
     const LOCATION: Location = Location { kind: Kind::Barrier, site: None };
 
-    /// A member of a team of two that leaves its barrier after 100 ns.
-    fn member(slot: u16, computing: u64, faults: u64) -> Profile {
+    /// A phase that lasts 100 ns, and ends at its barrier.
+    fn phase(computing: u64, faults: u64) -> Phase {
         let mut phase = Phase { duration: 100, busy: computing + faults, ..Phase::default() };
-        (phase.own.cost[Computing], phase.own.cost[Faults]) = (computing, faults);
+        (phase.own.cost[Computing], phase.own.cost[Faults], phase.own.cost[Passes]) = (computing, faults, 1);
+        phase
+    }
+
+    /// One that is cut short while it computes.
+    fn on_its_way(computing: u64) -> Phase {
+        let mut phase = Phase { duration: computing, ..phase(computing, 0) };
+        phase.own.cost[Passes] = 0;
+        phase
+    }
+
+    /// A member of a team of two. The one on the first node is `main`.
+    fn member(slot: u16, phase: Phase) -> Profile {
         let mut profile = Profile::default();
         profile.add_arrivals(7, Episode::new(phase, LOCATION, Slot(slot), 2, slot == 0));
         profile
     }
 
+    fn team(mains: Phase, others: Phase) -> Profile {
+        let mut profile = member(0, mains);
+        assert!(profile.rows.is_empty());
+        profile.merge(member(1, others));
+        profile
+    }
+
+    fn times(profile: &Profile, location: Location) -> [u64; 4] {
+        [Computing, Imbalance, Faults, Barrier].map(|it| profile.rows[&location].of_job[it])
+    }
+
     #[test]
     fn time_at_a_barrier_belongs_to_what_held_up_the_last_member() {
-        let mut profile = member(0, 10, 5);
-        assert!(profile.rows.is_empty());
-        profile.merge(member(1, 30, 60));
-        let row = &profile.rows[&LOCATION];
-        assert_eq!([Computing, Imbalance, Faults, Barrier].map(|it| row.of_job[it]), [20, 10, 60, 10]);
-        assert_eq!((profile.work, row.laggards[&Slot(1)]), (40, 10));
+        let profile = team(phase(10, 5), phase(30, 60));
+        assert_eq!(times(&profile, LOCATION), [20, 10, 60, 10]);
+        assert_eq!((profile.work, profile.rows[&LOCATION].laggards[&Slot(1)]), (40, 10));
+    }
+
+    #[test]
+    fn equal_members_have_no_imbalance() {
+        assert_eq!(times(&team(phase(90, 0), phase(90, 0)), LOCATION), [90, 0, 0, 10]);
+    }
+
+    #[test]
+    fn a_member_that_was_heard_from_for_longer_is_not_slower() {
+        assert_eq!(times(&team(on_its_way(90), on_its_way(10)), LOCATION), [90, 0, 0, 0]);
+        assert_eq!(times(&team(phase(90, 0), on_its_way(10)), LOCATION), [90, 0, 0, 10]);
+    }
+
+    #[test]
+    fn a_member_that_never_comes_is_waited_for() {
+        let profile = team(phase(20, 0), on_its_way(100));
+        assert_eq!(times(&profile, LOCATION), [60, 40, 0, 0]);
+        assert_eq!(profile.rows[&LOCATION].laggards[&Slot(1)], 40);
+    }
+
+    #[test]
+    fn a_barriers_time_for_pushed_pages_belongs_to_their_reader() {
+        let reader = Location { kind: Kind::SerialFault, site: None };
+        let profile = team(Phase { bytes: 400, pushed: Some((reader, 300)), ..phase(20, 0) }, phase(20, 0));
+        assert_eq!([times(&profile, LOCATION), times(&profile, reader)], [[20, 0, 0, 20], [0, 0, 0, 60]]);
+        assert_eq!([LOCATION, reader].map(|it| profile.rows[&it].of_job[Bytes]), [100, 300]);
     }
 }

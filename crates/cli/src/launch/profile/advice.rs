@@ -1,7 +1,6 @@
 //! The causes of slowness that a profile's rows give away, and what to do about each.
 
 use super::table::Row;
-use crate::launch::setting::Setting;
 use crate::units::{show_count, show_size, show_time};
 use lockclock_node::profile::{self, Kind};
 use lockclock_protocol::job::Regime;
@@ -30,16 +29,16 @@ enum Cause {
 }
 
 /// A sentence on the worst row whose cause is known, and matters. `rows` are sorted.
-pub fn for_rows(rows: &[Row], wall_s: f64, setting: &Setting) -> Option<String> {
-    let known: Vec<_> = rows.iter().filter_map(|row| Some((cause_of(row, setting)?, row))).collect();
+pub fn for_rows(rows: &[Row], wall_s: f64, machines: u16, regime: Regime) -> Option<String> {
+    let known: Vec<_> = rows.iter().filter_map(|row| Some((cause_of(row, machines)?, row))).collect();
     let mut losses = BTreeMap::<Cause, f64>::new();
     known.iter().for_each(|(cause, row)| *losses.entry(*cause).or_default() += row.times.lost_s);
     let &(cause, row) = known.iter().find(|(cause, _)| losses[cause] >= WORTH_A_WORD * wall_s)?;
-    Some(sentence(cause, row, setting))
+    Some(sentence(cause, row, regime))
 }
 
-fn cause_of(row: &Row, setting: &Setting) -> Option<Cause> {
-    let (times, machines) = (&row.times, f64::from(setting.job.machines));
+fn cause_of(row: &Row, machines: u16) -> Option<Cause> {
+    let (times, machines) = (&row.times, f64::from(machines));
     let (bytes, is_repeated) = (times.bytes / row.passes.max(1.0), row.passes >= REPEATED);
     let dominates = |seconds: f64| seconds > times.lost_s / 2.0;
     let moves_its_share = row.data_bytes.is_some_and(|size| bytes > BULK.max(size as f64 / machines));
@@ -64,7 +63,7 @@ fn cause_of(row: &Row, setting: &Setting) -> Option<Cause> {
     }
 }
 
-fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
+fn sentence(cause: Cause, row: &Row, regime: Regime) -> String {
     let (times, passes) = (&row.times, row.passes.max(1.0));
     let (place, data) =
         (row.place.as_deref().unwrap_or("an unknown line"), row.data.as_deref().unwrap_or("an array"));
@@ -100,7 +99,7 @@ fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
              the result instead."
         ),
         Cause::ManySections => {
-            let may_run_ahead = setting.job.regime == Regime::Stop;
+            let may_run_ahead = regime == Regime::Stop;
             format!(
                 "A thread takes the lock at {place} {} times: gather its changes privately, and take the lock or the \
                  `critical` once after the loop{}.",
@@ -116,5 +115,76 @@ fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
             "At {place} a thread waits for other machines, which have used memory that is now freed: allocate it once, \
              and let each thread clear its own part."
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: f64 = (1 << 20) as f64;
+
+    /// The advice for a job of ten seconds on four machines.
+    fn advice(rows: &[Row]) -> Option<String> {
+        for_rows(rows, 10.0, 4, Regime::Stop)
+    }
+
+    #[track_caller]
+    fn assert_advised(row: Row, words: &str) {
+        let advice = advice(&[row]).unwrap();
+        assert!(advice.contains(words), "{advice}");
+    }
+
+    fn passed(mut row: Row, passes: f64, bytes: f64) -> Row {
+        (row.passes, row.times.bytes) = (passes, bytes);
+        Row { data: Some("`u`".into()), data_bytes: Some(8 << 20), ..row }
+    }
+
+    fn late(seconds: f64) -> Row {
+        let row = Row::sample(Kind::Barrier, [4.0, seconds, 0.0, 0.0, 0.0]);
+        Row { slowest_host: Some("h3".into()), ..passed(row, 5.0, 0.0) }
+    }
+
+    #[test]
+    fn each_cause_has_its_advice() {
+        let faulting = |kind| Row::sample(kind, [0.1, 0.1, 7.0, 0.0, 1.0]);
+        let locking = || Row { lock: Some(1), ..Row::sample(Kind::Call, [1.0, 0.0, 0.0, 7.0, 0.0]) };
+        let meeting = Row::sample(Kind::Region, [0.1, 0.1, 0.2, 0.0, 7.0]);
+        assert_advised(late(4.0), "At p.c:1 the others wait for h3");
+        assert_advised(passed(faulting(Kind::Region), 12.0, 64.0 * MIB), "schedule(static, 1)");
+        assert_advised(passed(faulting(Kind::Region), 12.0, 12.0 * MIB), "share out every loop");
+        assert_advised(passed(faulting(Kind::Region), 1.0, MIB), "in one piece");
+        assert_advised(passed(meeting, 150.0, 50e3), "do more between two barriers");
+        assert_advised(passed(locking(), 100.0, 80e3), "once after the loop, or give --run-ahead");
+        assert_advised(passed(locking(), 4.0, 8.0 * MIB), "its own part of the result");
+        assert_advised(passed(faulting(Kind::SerialFault), 12.0, 64.0 * MIB), "main alone goes through `u`");
+        assert_advised(passed(faulting(Kind::Allocation), 1.0, MIB), "allocate it once");
+        assert_advised(faulting(Kind::Discard), "allocate it once");
+    }
+
+    #[test]
+    fn a_cause_matters_by_all_its_rows_together() {
+        assert_eq!(advice(&[late(1.4)]), None);
+        assert!(advice(&[late(1.6)]).is_some() && advice(&[late(0.8), late(0.8)]).is_some());
+        assert_eq!(advice(&[late(0.8), Row::sample(Kind::Discard, [0.0, 0.0, 0.8, 0.0, 0.0])]), None);
+    }
+
+    #[test]
+    fn the_worst_row_with_a_known_cause_is_named() {
+        let (serial, discard) = ([4.0, 0.0, 0.0, 0.0, 0.0], [0.0, 0.0, 2.0, 0.0, 0.0]);
+        let rows = [Row::sample(Kind::Serial, serial), late(3.0), Row::sample(Kind::Discard, discard)];
+        assert!(advice(&rows).unwrap().contains("the others wait"));
+    }
+
+    #[test]
+    fn losses_with_no_known_cause_get_no_advice() {
+        assert_eq!(advice(&[Row { slowest_host: None, ..late(4.0) }]), None);
+        assert_eq!(for_rows(&[late(4.0)], 10.0, 1, Regime::Stop), None);
+        assert_eq!(advice(&[passed(Row::sample(Kind::Barrier, [6.0, 0.5, 0.5, 0.0, 2.0]), 5.0, 3e3)]), None);
+        assert_eq!(
+            advice(&[passed(Row::sample(Kind::SerialFault, [0.0, 0.0, 5.0, 0.0, 0.0]), 1.0, 3e3)]),
+            None
+        );
+        assert_eq!(advice(&[Row::sample(Kind::Outside, [0.0, 0.0, 0.0, 0.0, 9.0])]), None);
     }
 }

@@ -50,6 +50,7 @@ impl Gatherer {
             return None;
         }
         let table = Table::new(ended, setting, self.started.elapsed().as_secs_f64());
-        Some(Table { advice: advice::for_rows(&table.rows, table.wall_s, setting), ..table })
+        let advice = advice::for_rows(&table.rows, table.wall_s, setting.job.machines, setting.job.regime);
+        Some(Table { advice, ..table })
     }
 }

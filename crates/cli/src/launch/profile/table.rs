@@ -52,7 +52,7 @@ pub struct Row {
     #[serde(skip)]
     pub lock: Option<u64>,
     #[serde(skip)]
-    held_s: f64,
+    pub held_s: f64,
 }
 
 /// The figures of a row that add up.
@@ -82,6 +82,12 @@ impl Times {
         self.lost_s += other.lost_s;
         self.round_trips += other.round_trips;
         self.bytes += other.bytes;
+    }
+
+    fn of_parts(kind: Kind, parts: [f64; 5]) -> Self {
+        let (wall_s, [computing_s, imbalance_s, faults_s, locks_s, barrier_s]) = (parts.iter().sum(), parts);
+        let lost_s = if kind == Kind::Serial { wall_s } else { wall_s - computing_s };
+        Self { wall_s, computing_s, imbalance_s, faults_s, locks_s, barrier_s, lost_s, ..Self::default() }
     }
 
     fn of_locks(seconds: f64) -> Self {
@@ -192,8 +198,6 @@ impl<'a> Reader<'a> {
         use Measure::{Barrier, Bytes, Computing, Faults, Imbalance, Locks, Passes, RoundTrips};
         let parts =
             [Computing, Imbalance, Faults, Locks, Barrier].map(|it| self.weigh(sums, it) * NANOSECOND);
-        let (wall_s, [computing_s, imbalance_s, faults_s, locks_s, barrier_s]) = (parts.iter().sum(), parts);
-        let lost_s = if kind == Kind::Serial { wall_s } else { wall_s - computing_s };
         let [round_trips, bytes, passes] = [RoundTrips, Bytes, Passes].map(|it| self.weigh(sums, it).round());
         let (data, data_bytes) =
             heaviest(sums.faults.iter().map(|(fault, &time)| (self.data_at(fault.address), time)), 0.0)
@@ -206,17 +210,7 @@ impl<'a> Reader<'a> {
         Row {
             kind,
             place,
-            times: Times {
-                wall_s,
-                computing_s,
-                imbalance_s,
-                faults_s,
-                locks_s,
-                barrier_s,
-                lost_s,
-                round_trips,
-                bytes,
-            },
+            times: Times { round_trips, bytes, ..Times::of_parts(kind, parts) },
             passes,
             data,
             data_bytes,
@@ -322,5 +316,46 @@ impl fmt::Display for Table {
             self.allowed_speedup, self.speedup
         )?;
         self.advice.iter().try_for_each(|advice| write!(out, "\n{advice}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Row {
+        /// A row with these seconds of computing, imbalance, faults, locks and barrier.
+        pub fn sample(kind: Kind, parts: [f64; 5]) -> Self {
+            Self {
+                kind,
+                place: Some("p.c:1".into()),
+                times: Times::of_parts(kind, parts),
+                passes: 0.0,
+                data: None,
+                data_bytes: None,
+                faults_at: None,
+                slowest_host: None,
+                lock: None,
+                held_s: 0.0,
+            }
+        }
+    }
+
+    #[test]
+    fn computing_is_lost_only_where_main_is_alone() {
+        let times = [Kind::Region, Kind::Serial].map(|it| Times::of_parts(it, [16.0, 8.0, 4.0, 2.0, 1.0]));
+        assert_eq!(times.map(|it| (it.wall_s, it.lost_s)), [(31.0, 15.0), (31.0, 31.0)]);
+    }
+
+    #[test]
+    fn the_wait_for_a_lock_belongs_to_the_place_that_holds_it() {
+        let taker = |lock, held_s| Row {
+            lock: Some(lock),
+            held_s,
+            ..Row::sample(Kind::Call, [0.0, 0.0, 0.0, 4.0, 0.0])
+        };
+        let mut rows = [taker(1, 2.0), taker(1, 6.0), taker(2, 1.0)];
+        blame_holders(&mut rows);
+        assert_eq!(rows.map(|it| (it.times.locks_s, it.times.lost_s)), [(1.0, 1.0), (7.0, 7.0), (4.0, 4.0)]);
     }
 }
