@@ -1,8 +1,8 @@
 /* A threads client that records what it does with atomics, files, signals, mappings and children, for chores.py.
  *
- *     chores only=tewpsmc
+ *     chores only=tewpsmc least=0
  *
- * Each letter is a chore, and so is r, which renames and removes files.
+ * Each letter is a chore, and so is r, which renames and removes files. A worker does `least` of them however late it is.
  * Beside the lines of client.h, it records:
  *
  *     t counter  (about to draw)       T counter ticket      N counter value  (at the end)
@@ -159,7 +159,8 @@ static void *work(void *index) {
     me = enrol((intptr_t)index);
     meet(&me, &stage.everyone, 0);
     mask_signal(SIG_UNBLOCK);
-    while (!tick(&me)) chores[(int)letters[draw(&me, strlen(letters))]]();
+    for (long left = atol(setting("least", "0")); !tick(&me) || left > 0; left--)
+        chores[(int)letters[draw(&me, strlen(letters))]]();
     record(&me, "Z %ld\n", microseconds(CLOCK_REALTIME));
     for (struct timespec left = {STAY_S, 0}; nanosleep(&left, &left);) continue;
     mask_signal(SIG_BLOCK);

@@ -109,7 +109,8 @@ def native_mutexes(build, folder):
     for program, good in (("ledger_threads", True), ("ledger_no_locks", False)):
         records = folder / program
         records.mkdir()
-        settings = [f"folder={records}", "seconds=1", "recorded_per_s=100000", "round_ms=50", "threads=16"]
+        seconds = 1 if good else HANG_S - 30  # a complaint ends the program
+        settings = [f"folder={records}", f"seconds={seconds}", "recorded_per_s=100000", "round_ms=50", "threads=16"]
         subprocess.run([build / program, *settings], timeout=HANG_S, check=False)
         found = broken_by(load(records))
         require(not found if good else found & {"1", "2"}, f"{program}: the checker found {found}")
@@ -318,7 +319,7 @@ def wrong_chores(build, folder):
     for program, wanted in ("chores_no_atomics", "drawn twice"), ("chores_threads", None):
         records = folder / program
         records.mkdir()
-        settings = [f"folder={records}", "seconds=0.5", *(["only=t"] if wanted else ["threads=2"])]
+        settings = [f"folder={records}", "seconds=0.5", "least=1000", *(["only=t"] if wanted else ["threads=2"])]
         subprocess.run([build / program, *settings], timeout=HANG_S, check=False)
         said = objection(judge_chores, records)
         require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
