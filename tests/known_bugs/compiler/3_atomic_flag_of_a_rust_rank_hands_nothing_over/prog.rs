@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 fn main() {
     let is_control = std::env::args().any(|it| it == "control");
-    let ([word, flag], mutex) = (shared::<[AtomicUsize; 2]>("words").unwrap(), shared::<Mutex<u8>>("mutex").unwrap());
+    let ([word, flag], mutex) =
+        (shared::<[AtomicUsize; 2]>("words").unwrap(), shared::<Mutex<u8>>("mutex").unwrap());
     let guard = || is_control.then(|| mutex.lock());
     let comes = |value, seconds| {
         let end = Instant::now() + Duration::from_secs(seconds);
