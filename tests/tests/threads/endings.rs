@@ -610,6 +610,15 @@ fn one_that_malloc_has_dealt_again_stops_the_job_unless_the_block_is_meant() {
     assert!(job.stderr.contains("MAP_FIXED"), "{job:?}");
 }
 
+#[test]
+fn one_that_another_thread_has_unmapped_stops_the_job_too() {
+    let program = Program::new("mapped_over_others_block.c");
+    for way in ["given", "kept", "vast"] {
+        let job = program.run("", way);
+        assert!(job.status.code() == Some(70) && job.stderr.contains("MAP_FIXED"), "{way}: {job:?}");
+    }
+}
+
 /// `RANDOM_FILES=FIRST,COUNT` chooses other seeds.
 #[test]
 fn random_calls_on_files_have_their_native_results_at_every_ending() {

@@ -73,6 +73,8 @@ pub struct Cache {
     unmapped: BTreeSet<usize>,
     /// All that have ever been, and that `malloc` may have dealt since all the same.
     once_mapped: BTreeSet<usize>,
+    /// Those of them that the depot has not heard of. It must before any can be another thread's, as a block of `malloc`.
+    untold: BTreeSet<usize>,
 }
 
 /// What a block that is handed out holds.
@@ -106,6 +108,9 @@ impl Cache {
             self.give_back_discarded(0);
             take(self, true)
         })?;
+        if !is_mapping && self.untold.contains(&block) {
+            self.tell_once_mapped();
+        }
         self.large.hand_out(block, class.map_or(size, Class::size));
         Some((block, contents))
     }
@@ -231,13 +236,19 @@ impl Cache {
         if Class::at(block).is_some_and(|class| is_at_risk(class) && class.size() <= MAX_SPARED_BYTES) {
             self.unmapped.insert(block);
         }
-        if super::may_be_mallocs(block) {
-            self.once_mapped.insert(block);
+        if super::may_be_mallocs(block) && self.once_mapped.insert(block) {
+            self.untold.insert(block);
+        }
+    }
+
+    fn tell_once_mapped(&mut self) {
+        if !self.untold.is_empty() {
+            depot::note_once_mapped(std::mem::take(&mut self.untold));
         }
     }
 
     pub fn was_once_mapped(&self, block: usize) -> bool {
-        self.once_mapped.contains(&block)
+        self.once_mapped.contains(&block) || depot::was_once_mapped(block)
     }
 
     /// Takes any heap block.
@@ -361,12 +372,16 @@ impl Cache {
             // Another worker may now use them, and they may come back within this generation.
             self.generation += 1;
             self.unmapped.retain(|block| !runs.iter().any(|run| run.contains(block)));
+            self.tell_once_mapped();
             depot::give_back(runs);
         }
     }
 
     fn restock(&mut self, block: usize) {
-        let Some(class) = Class::at(block) else { return depot::free_vast(block) };
+        let Some(class) = Class::at(block) else {
+            self.tell_once_mapped();
+            return depot::free_vast(block);
+        };
         let stock = &mut self.stocks[class.0];
         stock.used.push(block);
         // Discarded blocks take no memory, and a worker that has asked for some will probably ask again.

@@ -14,7 +14,8 @@ const STEPS: usize = 4;
 pub const LARGEST: usize = 256 << 20;
 const SIZES: usize = sizes_up_to(LARGEST);
 /// The classes that are repeated for mappings, after all the others.
-const REPEATED: Range<usize> = sizes_up_to(8 << 10)..sizes_up_to(128 << 10);
+const REPEATED: Range<usize> = sizes_up_to(8 << 10)..sizes_up_to(LARGEST_REPEATED);
+pub const LARGEST_REPEATED: usize = 128 << 10;
 pub const COUNT: usize = SIZES + REPEATED.end - REPEATED.start;
 
 const _: () =

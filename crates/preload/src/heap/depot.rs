@@ -5,7 +5,7 @@
 
 use super::class::{self, Class};
 use crate::base::commons::{List, Place, Record};
-use crate::base::layout::{CLASS_BYTES, VAST};
+use crate::base::layout::{CLASS_BYTES, CLASSES, VAST};
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
 use std::ops::Range;
@@ -18,6 +18,10 @@ const GRANULES: usize = (VAST.end - VAST.start) / GRANULE;
 /// Growth is notable if it is of so many bytes, and by one part in this many.
 const NOTABLE_BYTES: usize = 256 << 20;
 const NOTABLE_SHARE: usize = 16;
+/// The blocks that can be either a mapping or `malloc`'s are larger than this.
+const STRIDE: usize = class::LARGEST_REPEATED;
+
+const _: () = assert!(VAST.end <= CLASSES.end);
 
 #[repr(C)]
 struct Depot {
@@ -30,6 +34,8 @@ struct Depot {
     /// The start and the size of each vast block, in order.
     vast: List<[usize; 2], GRANULES>,
     spare: [List<[usize; 2], MAX_RUNS>; class::COUNT],
+    /// Whether the block that starts within each stride has ever been a mapping.
+    once_mapped: [bool; CLASSES.end / STRIDE],
 }
 
 // SAFETY: zeroes are a depot that has dealt nothing.
@@ -102,6 +108,14 @@ pub fn give_back(runs: &[Range<usize>]) {
             depot.held = depot.held.saturating_sub(run.len());
         }
     });
+}
+
+pub fn note_once_mapped(blocks: impl IntoIterator<Item = usize>) {
+    DEPOT.with(|depot| blocks.into_iter().for_each(|block| depot.once_mapped[block / STRIDE] = true));
+}
+
+pub fn was_once_mapped(block: usize) -> bool {
+    DEPOT.with(|depot| depot.once_mapped[block / STRIDE])
 }
 
 /// A block at the first addresses that have room for it. It is all zeroes, since freed ones are discarded.

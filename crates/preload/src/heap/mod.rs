@@ -123,7 +123,7 @@ pub fn free_mapping(block: usize) {
     free(block);
 }
 
-/// Whether this thread has ever unmapped the block that holds an address of the heap. No mapping has its block's first page.
+/// Whether any thread has ever unmapped the block that holds an address of the heap. No mapping has its block's first page.
 pub fn was_once_mapped(address: usize) -> bool {
     let block = block_around(address).filter(|block| address >= block.start + PAGE_SIZE);
     block.is_some_and(|block| CACHE.with(|cache| cache.was_once_mapped(block.start)))
