@@ -153,6 +153,7 @@ cases! {
         may_all_be_blocked on 2, 2;
         handlers_may_touch_shared_memory on 2, 4;
         children_are_no_part_of_the_job on 2, 2;
+        a_second_threads_handler_gets_the_stack_that_it_asks_for on 2, 2;
     }
     lives {
         exits_publish on 3, 6;
@@ -247,8 +248,10 @@ fn a_rust_ranks_handler_may_use_a_private_atomic_with_all_signals_blocked() {
 fn a_handler_may_touch_a_region_in_a_rust_ranks_new_thread() {
     let sandbox = Sandbox::new();
     sandbox.install("examples/threads_handler_in_rust");
-    let finished = sandbox.run("run --nodes 2 --ranks 2 -- ./threads_handler_in_rust");
-    assert_eq!(finished.success(), "RIGHT both have ticked\n");
+    for way in ["apart", "early", "together"] {
+        let finished = sandbox.run(&format!("run --nodes 2 --ranks 2 -- ./threads_handler_in_rust {way}"));
+        assert_eq!(finished.success(), "RIGHT both have ticked\n", "{way}");
+    }
 }
 
 #[test]

@@ -113,6 +113,37 @@ static void handlers_may_touch_shared_memory(void) {
     EQUAL(counter->value, 1000 * ranks);
 }
 
+static char *volatile handlers_frame;
+static volatile char *ticks_page;
+
+static void note_frame(int signal) {
+    handlers_frame = __builtin_frame_address(0);
+    ticks_page[rank]++;
+}
+
+static void *raise_on_own_stack(void *unused) {
+    enum { BYTES = 64 << 10 };
+    static char stack[BYTES];
+    OK(sigaltstack(&(stack_t){.ss_sp = stack, .ss_size = BYTES}, NULL));
+    for (int i = 0; i < 2; i++) {
+        OK(raise(SIGUSR1));
+        CHECK(stack < handlers_frame && handlers_frame < stack + BYTES);
+        OK(raise(SIGUSR2));
+    }
+    return unused;
+}
+
+static void a_second_threads_handler_gets_the_stack_that_it_asks_for(void) {
+    pthread_t thread;
+    ticks_page = pages();
+    OK(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = note_frame, .sa_flags = SA_ONSTACK}, NULL));
+    OK(sigaction(SIGUSR2, &(struct sigaction){.sa_handler = note_frame}, NULL));
+    OK(pthread_create(&thread, NULL, raise_on_own_stack, NULL));
+    OK(pthread_join(thread, NULL));
+    BARRIER();
+    EQUAL(ticks_page[(rank + 1) % ranks], 4);
+}
+
 static int status_of_child(int way) {
     int status;
     pid_t child = fork();
@@ -133,4 +164,5 @@ static void children_are_no_part_of_the_job(void) {
 }
 
 MAIN(CASE(crash), CASE(own_handlers_get_only_real_faults), CASE(may_all_be_blocked),
-     CASE(handlers_may_touch_shared_memory), CASE(children_are_no_part_of_the_job))
+     CASE(handlers_may_touch_shared_memory), CASE(children_are_no_part_of_the_job),
+     CASE(a_second_threads_handler_gets_the_stack_that_it_asks_for))

@@ -3,7 +3,7 @@
 use super::{Stage, Use, fail};
 use crate::next;
 use crate::runtime::mask::{FAULTS, SIGNALS, real_sigmask};
-use crate::runtime::signals::{PROGRAMS_STACK, change_action, note_step};
+use crate::runtime::signals::{PROGRAMS_STACK, change_action, note_step, replace_cramped_stack};
 use crate::runtime::{inside, keeps_faults};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
 use lockclock_sys::signal_board::Step;
@@ -149,7 +149,11 @@ unsafe extern "C" fn sigaltstack(new: *const stack_t, old: *mut stack_t) -> c_in
     // SAFETY: the caller owes libc pointers that are null or good.
     unsafe {
         let Some(before) = PROGRAMS_STACK.get() else {
-            return next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)(new, old);
+            let result = next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)(new, old);
+            if result == 0 && !new.is_null() {
+                replace_cramped_stack();
+            }
+            return result;
         };
         PROGRAMS_STACK.set(Some(new.as_ref().copied().unwrap_or(before)));
         if let Some(old) = old.as_mut() {

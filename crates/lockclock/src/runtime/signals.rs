@@ -58,6 +58,11 @@ static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
 static KEEPS_SIGSYS: AtomicBool = AtomicBool::new(false);
+/// Whether the program has ever asked for its alternate stack, for any signal but a fault's.
+static WANTS_ITS_STACK: AtomicBool = AtomicBool::new(false);
+
+/// A smaller alternate stack may not hold a few signals' frames, their handlers, and a fault of theirs.
+const ROOMY_BYTES: usize = 64 << 10;
 
 /// The signals, other than faults, that a thread brings on itself.
 const CRASHES: [c_int; 4] = [libc::SIGABRT, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
@@ -84,7 +89,12 @@ fn real_sigaltstack() -> unsafe extern "C" fn(*const stack_t, *mut stack_t) -> c
 
 /// Gives the calling thread the alternate stack that faults need. The thread that joined the job has it already.
 pub fn adopt_thread() -> io::Result<()> {
-    let ours = stack_t { ss_sp: Stack::new()?.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
+    give_stack().map(drop)
+}
+
+fn give_stack() -> io::Result<Stack> {
+    let stack = Stack::new()?;
+    let ours = stack_t { ss_sp: stack.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
     let mut programs = ours;
     // SAFETY: the stack is mapped for good.
     if unsafe { real_sigaltstack()(&ours, &mut programs) } != 0 {
@@ -92,14 +102,12 @@ pub fn adopt_thread() -> io::Result<()> {
     }
     PROGRAMS_STACK.set(Some(programs));
     OWN_STACK.set(ours.ss_sp.addr());
-    Ok(())
+    Ok(stack)
 }
 
 /// For a handler. If it runs on an alternate stack of the program's, which may be as small as Rust's, gives the thread one of the
 /// runtime's, and returns that. The caller is to do its work there, or to let the instruction fault again.
 pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Stack> {
-    /// The stacks that were given in this way, each with its thread. One is freed once that has ended.
-    static GIVEN: Mutex<Vec<(c_int, Stack)>> = Mutex::new(Vec::new());
     let programs = context.uc_stack;
     let is_on_it = |pointer: usize| pointer.wrapping_sub(programs.ss_sp.addr()) < programs.ss_size;
     let interrupted = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
@@ -123,6 +131,33 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Sta
     assert_eq!(result, 0, "a thread may change the alternate stack that it is not on");
     // A lock's instructions may trap, for which the program's stack had no room.
     change_mask(libc::SIG_UNBLOCK, FAULTS.into_iter().chain([libc::SIGSYS]));
+    free_after_thread(stack);
+    Some(stack)
+}
+
+/// To follow the program's `sigaltstack`: gives the thread one of the runtime's if that has no room. No handler could do so in
+/// time, since the kernel puts the frames of all pending signals there before it runs any.
+pub(crate) fn replace_cramped_stack() {
+    let mut now = stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 0 };
+    if !joined() || inside() || may_be_in_handler() || is_child_of_vfork() {
+        return;
+    }
+    privately(|| {
+        // SAFETY: it only fills that.
+        let is_set = unsafe { real_sigaltstack()(null(), &mut now) } == 0 && now.ss_flags == 0;
+        // If no stack can be mapped, the thread keeps its own, and its first signal or fault tries again and reports that.
+        if is_set
+            && now.ss_size < ROOMY_BYTES
+            && let Ok(stack) = give_stack()
+        {
+            free_after_thread(stack);
+        }
+    });
+}
+
+/// Has a stack freed once the calling thread has ended.
+fn free_after_thread(stack: Stack) {
+    static GIVEN: Mutex<Vec<(c_int, Stack)>> = Mutex::new(Vec::new());
     privately(|| {
         let mut given = GIVEN.lock().expect("never poisoned");
         let process = rustix::process::getpid().as_raw_pid();
@@ -132,7 +167,6 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Sta
         given.extract_if(.., |it| has_ended(it.0)).for_each(|(_, stack)| unsafe { stack.free() });
         given.push((rustix::thread::gettid().as_raw_pid(), stack));
     });
-    Some(stack)
 }
 
 /// Puts the runtime in front of the handlers that the process has so far.
@@ -223,6 +257,11 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
             if let (libc::SIGTERM, Some(new)) = (signal, &new) {
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
                 DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
+            }
+            if new.is_some_and(|it| has_handler(&it) && it.sa_flags & libc::SA_ONSTACK != 0)
+                && !FAULTS.contains(&signal)
+            {
+                WANTS_ITS_STACK.store(true, Relaxed);
             }
             new.inspect(|new| readiness::note_handler(signal, has_handler(new)));
             Some(std::mem::replace(action, new.unwrap_or(*action)))
@@ -373,9 +412,12 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // Leaving a stack allocates. A signal that is deferred comes here again.
     let may_leave =
         || Heap::is_in_use() && joined() && !inside() && !holds_handlers() && !is_child_of_vfork();
-    if OWN_STACK.get() == 0 && may_leave() {
+    // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
+    let is_roomy = unsafe { (*context.cast::<libc::ucontext_t>()).uc_stack.ss_size } >= ROOMY_BYTES;
+    let stays = is_roomy && WANTS_ITS_STACK.load(Relaxed);
+    if OWN_STACK.get() == 0 && !stays && may_leave() {
         let mask = change_mask(libc::SIG_BLOCK, []);
-        // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
+        // SAFETY: likewise.
         if let Some(stack) = leave_programs_stack(unsafe { &mut *context.cast() }) {
             // SAFETY: the stack is new, the set is whole, and nothing unwinds out of a handler.
             return unsafe {

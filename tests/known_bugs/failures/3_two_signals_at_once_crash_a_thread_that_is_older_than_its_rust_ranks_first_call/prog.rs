@@ -1,10 +1,12 @@
-//! Two signals come at once to a second thread that has not used a region yet, and their handler stores to one.
+//! Two signals come at once to a thread that is older than the rank's first call, and their handler stores to one.
 use std::ptr::null_mut;
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 #[global_allocator]
 static HEAP: lockclock::Heap = lockclock::Heap;
 static PLACE: AtomicPtr<u8> = AtomicPtr::new(null_mut());
+static MEETING: Barrier = Barrier::new(2);
 /// SIGALRM and SIGCHLD.
 const SIGNALS: [i32; 2] = [14, 17];
 const SIG_BLOCK: i32 = 0;
@@ -23,20 +25,27 @@ extern "C" fn tick(_: i32) {
     unsafe { *PLACE.load(Relaxed) += 1 };
 }
 
-fn take_both(at_once: bool) {
+fn take_both() {
+    MEETING.wait();
+    MEETING.wait();
     let mut set = [0; 16];
-    set[0] = if at_once { SIGNALS.iter().map(|number| 1 << (number - 1)).sum() } else { 0 };
+    set[0] = SIGNALS.iter().map(|number| 1 << (number - 1)).sum();
     pthread_sigmask(SIG_BLOCK, &set, 0);
     SIGNALS.into_iter().for_each(|number| _ = raise(number));
     pthread_sigmask(SIG_UNBLOCK, &set, 0);
 }
 
 fn main() -> Result<(), lockclock::Error> {
-    let at_once = std::env::args().all(|it| it != "control");
+    if std::env::args().any(|it| it == "control") {
+        lockclock::barrier()?;
+    }
+    let thread = std::thread::spawn(take_both);
+    MEETING.wait();
     let ticks = lockclock::shared_slice::<std::cell::Cell<u8>>("ticks", 2)?;
     PLACE.store(ticks[lockclock::rank() as usize].as_ptr(), Relaxed);
     SIGNALS.into_iter().for_each(|number| _ = signal(number, tick));
-    std::thread::spawn(move || take_both(at_once)).join().expect("it does not panic");
+    MEETING.wait();
+    thread.join().expect("it does not panic");
     lockclock::barrier()?;
     if lockclock::rank() == 0 {
         let is_right = ticks.iter().all(|tick| tick.get() == 2);
