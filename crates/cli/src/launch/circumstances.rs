@@ -12,6 +12,7 @@ use lockclock_node::program::find_program;
 use lockclock_node::seal::fingerprint;
 use lockclock_sys::descriptor::passed_on;
 use memchr::memmem;
+use object::elf::ELFMAG;
 use object::{Object, ObjectSection, ObjectSegment, ReadRef};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::pipe::{SpliceFlags, tee};
@@ -183,8 +184,7 @@ fn fresh_files(setting: &Setting) -> BTreeMap<OsString, Contents> {
     let is_written = |&number: &i32| super::pipeline::written_file("self", number).is_some();
     let inherited = iter::once(0).chain(passed_on().map(|it| it.as_raw_fd())).filter(|it| !is_written(it));
     let mut named = BTreeSet::from_iter(given.chain(inherited.map(|it| format!("/dev/fd/{it}").into())));
-    let program =
-        find_program(&setting.program[0]).ok().and_then(|it| constants_of(&it).or_else(|| text_of(&it)));
+    let program = find_program(&setting.program[0]).ok().and_then(|it| words_of_program(&it));
     let texts = Vec::from_iter(named.iter().filter_map(|it| text_of(it)).chain(program));
     let is_named = |name: &[u8]| texts.iter().any(|text| names(text, name));
     named.extend(variables().filter(|it| is_named(it.0.as_bytes())).map(|it| PathBuf::from(it.1)));
@@ -226,18 +226,39 @@ fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(|&it| !is_in_names(it) && !b"/-+@".contains(&it)).filter(|it| !it.is_empty())
 }
 
-/// An interpreter has thousands of words, none of which is the user's.
-fn constants_of(program: &Path) -> Option<Vec<u8>> {
-    let cache = object::ReadCache::new(File::open(program).ok()?);
-    let file = object::File::parse(&cache).ok()?;
-    let read =
-        |(offset, length): (u64, u64)| cache.read_bytes_at(offset, length.min(MAX_CONSTANT_BYTES)).ok();
-    let section = |name| read(file.section_by_name(name)?.file_range()?);
-    // A program needs no table of sections.
-    let segments = || Vec::from_iter(file.segments().filter_map(|it| read(it.file_range()))).concat();
-    let constants = section(".rodata").map_or_else(segments, Vec::from);
-    let names = section(".dynstr").unwrap_or(&constants);
-    memmem::find(names, b"Py_BytesMain\0").is_none().then_some(constants)
+/// What names a program's files: its constants, or its text if it is a script.
+fn words_of_program(program: &Path) -> Option<Vec<u8>> {
+    let constants = constants_of(program).unwrap_or_else(|error| {
+        say(format_args!(
+            "cannot search {} for the names of its files ({error}); in a loop of jobs, give each its own --name",
+            program.display()
+        ));
+        None
+    });
+    constants.or_else(|| text_of(program))
+}
+
+/// `None` for a script, and for an interpreter, which has thousands of words that are not the user's.
+fn constants_of(program: &Path) -> io::Result<Option<Vec<u8>>> {
+    let (file, mut magic) = (File::open(program)?, Vec::new());
+    (&file).take(ELFMAG.len() as u64).read_to_end(&mut magic)?;
+    if magic != ELFMAG {
+        return Ok(None);
+    }
+    let cache = object::ReadCache::new(file);
+    let file = object::File::parse(&cache).map_err(io::Error::other)?;
+    let read = |(offset, length): (u64, u64)| {
+        let bytes = cache.read_bytes_at(offset, length.min(MAX_CONSTANT_BYTES));
+        bytes.map_err(|()| io::Error::other("a part of it cannot be read"))
+    };
+    let section = |name| file.section_by_name(name).and_then(|it| it.file_range()).map(read).transpose();
+    let constants = match section(".rodata")? {
+        Some(constants) => constants.to_vec(),
+        // A program needs no table of sections.
+        None => file.segments().map(|it| read(it.file_range())).collect::<io::Result<Vec<_>>>()?.concat(),
+    };
+    let names = section(".dynstr")?.unwrap_or(&constants);
+    Ok(memmem::find(names, b"Py_BytesMain\0").is_none().then_some(constants))
 }
 
 fn text_of(path: &Path) -> Option<Vec<u8>> {
@@ -270,7 +291,17 @@ mod tests {
         // The table's offset, its length, and the index of its names.
         [0x28..0x30, 0x3C..0x40].into_iter().for_each(|field| program[field].fill(0));
         fs::write(&file, program).unwrap();
-        assert!(memmem::find(&constants_of(file.path()).unwrap(), b"/dev/null").is_some());
+        assert!(memmem::find(&constants_of(file.path()).unwrap().unwrap(), b"/dev/null").is_some());
+    }
+
+    #[test]
+    fn a_program_that_cannot_be_read_is_told_from_a_script() {
+        let (mut program, file) = (fs::read("/bin/sh").unwrap(), tempfile::NamedTempFile::new().unwrap());
+        [0x28..0x30, 0x3C..0x40].into_iter().for_each(|field| program[field].fill(0));
+        fs::write(&file, &program[..program.len() / 2]).unwrap();
+        assert!(constants_of(file.path()).is_err());
+        fs::write(&file, "#!/bin/sh\n").unwrap();
+        assert!(constants_of(file.path()).unwrap().is_none());
     }
 
     #[test]

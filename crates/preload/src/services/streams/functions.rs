@@ -208,7 +208,7 @@ interposers! {
     };
     fn [tmpfile, tmpfile64]() -> *mut FILE as real => opening(|| real());
     fn [__fpending](stream: *mut FILE) -> usize => {
-        // A stream whose owner has died has nothing left to write, and the next call on it fails.
+        // It has no way to fail. A visit does so only if the stream is gone, with all that it had to write, and sets its error flag.
         if is_foreign(stream) { visit(stream, Operation::CountPending).unwrap_or(0) as usize } else { count_pending(stream) }
     };
     fn [__fpurge](stream: *mut FILE) => if is_foreign(stream) { _ = visit(stream, Operation::Purge) } else { drop_buffered(stream) };
