@@ -57,7 +57,7 @@ fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbo
     };
     let (lost, others) = (start(0, before), [1, 2].map(|index| start(index, elsewhere)));
     await_words(&lost, "at one");
-    if checkpoints == OFTEN {
+    if checkpoints.starts_with(OFTEN) {
         await_checkpoint(&sandbox);
     }
     drop(lost);
@@ -74,6 +74,17 @@ fn the_first_machines_script_goes_on_where_main_has_ended_on_another() {
     for checkpoints in [OFTEN, NEVER] {
         let plain = "exec RUN 3<>table";
         let sandbox = move_main(checkpoints, [plain, "exec 3<>table; RUN && echo end >&3", plain]);
+        let table = fs::read_to_string(sandbox.path("table")).unwrap();
+        assert_eq!(table, "first\nsecond\nend\n", "{checkpoints}");
+    }
+}
+
+#[test]
+fn and_where_the_first_of_several_ranks_has() {
+    for checkpoints in [OFTEN, NEVER] {
+        let plain = "HAS_RANKS=1 exec RUN 3<>table";
+        let after = "exec 3<>table; HAS_RANKS=1 RUN && echo end >&3";
+        let sandbox = move_main(&format!("{checkpoints} --ranks 2"), [plain, after, plain]);
         let table = fs::read_to_string(sandbox.path("table")).unwrap();
         assert_eq!(table, "first\nsecond\nend\n", "{checkpoints}");
     }

@@ -57,10 +57,7 @@ pub fn receive(
 
 /// To be called before a worker uses an inherited file. After going back to the start, `main` has this command's own.
 pub fn note_use(term: &Term, worker: WorkerId, pid: u32, file: RawFd) -> Result<(), Over> {
-    if term.command().0 == 0
-        || worker != WorkerId(0)
-        || matches!(term.warden.setting.job.mode, Mode::Ranks(2..))
-    {
+    if term.command().0 == 0 || worker != WorkerId(0) {
         return Ok(());
     }
     // Its call is about to fail too.
@@ -119,9 +116,14 @@ pub fn adopt(warden: &Warden) {
     for ((number, name), offset) in told.into_iter().flat_map(|it| it.files) {
         // One that is too short is this machine's own. Opening it makes a file server's client ask for the present length.
         let is_other = || File::open(&name).and_then(|it| it.metadata()).is_ok_and(|it| it.len() < offset);
+        // Other ranks may have gone further, with this very descriptor.
+        let is_ahead = |own| {
+            matches!(warden.setting.job.mode, Mode::Ranks(2..)) && tell(own).is_ok_and(|it| it > offset)
+        };
         if let Some(own) =
             passed_on().find(|it| it.as_raw_fd() == number && name_of(*it).as_ref() == Some(&name))
             && !is_other()
+            && !is_ahead(own)
             && let Err(error) = seek(own, SeekFrom::Start(offset))
         {
             say(format_args!(

@@ -387,9 +387,9 @@ impl Descriptors {
         Ok(copies)
     }
 
-    /// To follow [`Self::restore`]. Among several ranks, no one offset is the job's.
+    /// To follow [`Self::restore`]. Among several ranks, only the first is known to have begun on the first machine.
     pub fn show_inherited(&self) {
-        if lockclock::runtime::welcome().worker != MAIN || has_other_ranks() {
+        if lockclock::runtime::welcome().worker != MAIN {
             return;
         }
         for &(number, _, ref source, _) in &self.0 {
