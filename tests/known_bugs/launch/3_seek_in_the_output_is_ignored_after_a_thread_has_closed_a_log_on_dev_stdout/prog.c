@@ -9,7 +9,7 @@ static void *end_log(void *log) {
 int main(int argc, char **argv) {
     FILE *log = fopen("/dev/stdout", "a");
     if (IS_CONTROL) end_log(log);
-    else join(spawn(end_log, log));
+    else join(spawn(end_log, (long)log));
     FILE *table = fdopen(dup(1), "w");
     fputs("shots: ?\nshot 1\nshot 2\n", table);
     NEED(!fseek(table, 0, SEEK_SET));
