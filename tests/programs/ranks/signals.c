@@ -128,7 +128,10 @@ static void *raise_on_own_stack(void *unused) {
     for (int i = 0; i < 2; i++) {
         OK(raise(SIGUSR1));
         CHECK(stack < handlers_frame && handlers_frame < stack + BYTES);
+    }
+    for (int i = 0; i < 2; i++) {
         OK(raise(SIGUSR2));
+        CHECK(handlers_frame < stack || stack + BYTES < handlers_frame);
     }
     return unused;
 }

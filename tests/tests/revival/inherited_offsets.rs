@@ -112,7 +112,7 @@ fn a_first_machine_that_leaves_the_job_has_its_script_go_on_at_the_end_of_a_tabl
     let sandbox = stage_of(PROGRAM);
     let start = machines(&sandbox, NEVER);
     let run = "env --default-signal=QUIT RUN & echo $! >pid; wait";
-    let first = start(0, &format!("ulimit -c 0; exec 3<>table 4<>list; {run}; echo end >&3; cat <&4"));
+    let first = start(0, &format!("ulimit -c 0; exec 3>table 4<>list; {run}; echo end >&3; cat <&4"));
     let others = [1, 2].map(|index| start(index, "exec RUN 3<>table 4<>list"));
     await_words(&first, "at one");
     let pid = eventually("its id", || fs::read_to_string(sandbox.path("pid")).ok()?.trim().parse().ok());

@@ -38,6 +38,8 @@ const DEFAULT: sigaction = unsafe { zeroed() };
 static ACTIONS: ForkSafe<[sigaction; SIGNALS]> = ForkSafe::new([DEFAULT; SIGNALS]);
 /// Whether each of those is the default. A handler that another may interrupt must not hold their lock.
 static IS_DEFAULT: [AtomicBool; SIGNALS] = [const { AtomicBool::new(true) }; _];
+/// Whether each has asked for the alternate stack.
+static WANTS_ITS_STACK: [AtomicBool; SIGNALS] = [const { AtomicBool::new(false) }; _];
 /// What the kernel is to call for faults, whatever the program asks for.
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
@@ -60,8 +62,6 @@ static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
 static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
 static KEEPS_SIGSYS: AtomicBool = AtomicBool::new(false);
-/// Whether the program has ever asked for its alternate stack, for any signal but a fault's.
-static WANTS_ITS_STACK: AtomicBool = AtomicBool::new(false);
 
 /// A smaller alternate stack may not hold a few signals' frames, their handlers, and a fault of theirs.
 const ROOMY_BYTES: usize = 64 << 10;
@@ -260,13 +260,12 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
                 INTERRUPTS_CALLS.store(has_handler(new) && new.sa_flags & libc::SA_RESTART == 0, Relaxed);
                 DIVERTEDS_MASK.store(first_word(&new.sa_mask), Relaxed);
             }
-            if new.is_some_and(|it| has_handler(&it) && it.sa_flags & libc::SA_ONSTACK != 0)
-                && !FAULTS.contains(&signal)
-            {
-                WANTS_ITS_STACK.store(true, Relaxed);
+            if let Some(new) = &new {
+                readiness::note_handler(signal, has_handler(new));
+                IS_DEFAULT[signal as usize].store(new.sa_sigaction == SIG_DFL, Relaxed);
+                let wants = has_handler(new) && new.sa_flags & libc::SA_ONSTACK != 0;
+                WANTS_ITS_STACK[signal as usize].store(wants, Relaxed);
             }
-            new.inspect(|new| readiness::note_handler(signal, has_handler(new)));
-            new.inspect(|new| IS_DEFAULT[signal as usize].store(new.sa_sigaction == SIG_DFL, Relaxed));
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
     })
@@ -425,7 +424,7 @@ fn deliver_on_own_stack(signal: c_int, info: *mut siginfo_t, context: *mut c_voi
         || Heap::is_in_use() && joined() && !inside() && !holds_handlers() && !is_child_of_vfork();
     // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
     let is_roomy = unsafe { (*context.cast::<libc::ucontext_t>()).uc_stack.ss_size } >= ROOMY_BYTES;
-    let stays = is_roomy && WANTS_ITS_STACK.load(Relaxed);
+    let stays = is_roomy && WANTS_ITS_STACK[signal as usize].load(Relaxed);
     if OWN_STACK.get() == 0 && !stays && may_leave() {
         let mask = change_mask(libc::SIG_BLOCK, []);
         // SAFETY: likewise.

@@ -38,8 +38,9 @@ pub fn note_use(term: &Term, pid: u32, file: RawFd) {
     if extended().contains_key(&identity) {
         return;
     }
+    // One that can read may stand in a list, whose rest the script would skip.
     let extends = |own: &BorrowedFd| {
-        fcntl_getfl(own).is_ok_and(|it| it & OFlags::RWMODE != OFlags::RDONLY && !it.contains(OFlags::APPEND))
+        fcntl_getfl(own).is_ok_and(|it| it & OFlags::RWMODE == OFlags::WRONLY && !it.contains(OFlags::APPEND))
             && fstat(own)
                 .is_ok_and(|it| (it.st_dev, it.st_ino) == identity && tell(own) == Ok(it.st_size as u64))
     };
