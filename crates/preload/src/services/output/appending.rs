@@ -3,7 +3,7 @@
 //!
 //! All of this runs in the process that has the descriptor.
 
-use super::real_file::is_spools;
+use super::is_spools;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use libc::c_int;
 use lockclock::runtime;

@@ -42,11 +42,12 @@ use lockclock::interpose::fail;
 use lockclock::{next, runtime};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
-use rustix::fs::tell;
+use lockclock_sys::spool::is_spool;
+use rustix::fs::{fcntl_get_seals, tell};
 use rustix::io::Errno;
 use serde_bytes::ByteBuf;
 use std::ffi::CStr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
@@ -91,6 +92,11 @@ fn streams() -> &'static Streams {
 /// Whether this worker writes to the descriptors itself.
 fn is_printer() -> bool {
     me() == MAIN || is_rank()
+}
+
+fn is_spools(file: BorrowedFd) -> bool {
+    // Only a file in memory has seals, and to ask for them costs less.
+    fcntl_get_seals(file).is_ok() && runtime::on_private_stack(move || runtime::privately(|| is_spool(file)))
 }
 
 fn inodes() -> [Option<u64>; 2] {

@@ -1,7 +1,7 @@
 //! Where the job's output is a file, a worker has that file, or a [spool](lockclock_sys::spool) in its place. With
 //! `--tag-output` it has a socket.
 
-use super::{appending, inodes, jobs_inodes};
+use super::{appending, inodes, is_spools, jobs_inodes};
 use crate::base::context::{Flag, MAIN, is_rank};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
@@ -10,11 +10,10 @@ use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
 use lockclock_sys::spool::{self, is_spool};
-use rustix::fs::{FlockOperation, OFlags, fcntl_get_seals, fcntl_getfl, fcntl_setfl, flock, fstat, tell};
+use rustix::fs::{FlockOperation, OFlags, fcntl_getfl, fcntl_setfl, flock, fstat, tell};
 use rustix::io::Errno;
 use rustix::stdio::stdout;
 use serde::{Deserialize, Serialize};
-use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -36,11 +35,6 @@ pub fn start() {
     IS_FILE.set(digits.contains('1'));
     IS_MADE_A_LOG.set(digits.contains(MADE_A_LOG));
     IS_SPOOLED.set(is_spool(stdout()));
-}
-
-pub(super) fn is_spools(file: BorrowedFd) -> bool {
-    // Only a file in memory has seals, and to ask for them costs less.
-    fcntl_get_seals(file).is_ok() && runtime::on_private_stack(move || runtime::privately(|| is_spool(file)))
 }
 
 fn has_spool() -> bool {
