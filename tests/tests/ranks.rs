@@ -624,6 +624,13 @@ fn ranks_with_several_threads_wait_only_for_the_held_back_bytes_that_they_use() 
 }
 
 #[test]
+fn news_of_held_back_bytes_does_not_make_a_step_wait_for_its_neighbours() {
+    let options = "--nodes 3 --ranks 2 --on-failure continue --failure-timeout 1h --trust held_back.c";
+    let job = run("held_back", "news_of_a_neighbour_stops_no_step", options, MECHANISMS[0]);
+    assert_eq!(job.success(), "ok\nok\n");
+}
+
+#[test]
 fn nothing_of_a_section_outlives_its_holder_by_a_stray_store_or_a_long_inner_section() {
     let options = "--ranks 2 --workers-per-node 2 --on-failure continue --failure-timeout 1h";
     for case in [

@@ -137,5 +137,43 @@ static void nor_does_a_thread_that_waits_beside_an_atomic(void) {
     EQUAL(words->other.value, 3 * ROUNDS * (ranks - 1));
 }
 
+static void *idle(void *unused) {
+    for (;;) pause();
+    return unused;
+}
+
+/* Rank 1's inner section is stepped, and is amid that when it hears of rank 0's word. Rank 0 then needs its outer mutex. */
+static void news_of_a_neighbour_stops_no_step(void) {
+    struct {
+        pthread_mutex_t a, b, c;
+        volatile long of_a, of_b, of_c;
+        _Alignas(PAGE) long count;
+    } *it = region("nested", sizeof *it);
+    pthread_t second;
+    OK(pthread_create(&second, NULL, idle, NULL));
+    for (int round = 0; round < 300; round++) {
+        BARRIER();
+        if (rank == 0) {
+            OK(pthread_mutex_lock(&it->a));
+            it->of_a++;
+            __atomic_fetch_add(&it->count, 1, __ATOMIC_SEQ_CST);
+            OK(pthread_mutex_lock(&it->b));
+            OK(pthread_mutex_unlock(&it->b));
+            OK(pthread_mutex_unlock(&it->a));
+        } else {
+            OK(pthread_mutex_lock(&it->b));
+            it->of_b++;
+            OK(pthread_mutex_lock(&it->c));
+            for (int i = 0; i < 200; i++) it->of_c++;
+            OK(pthread_mutex_unlock(&it->c));
+            OK(pthread_mutex_unlock(&it->b));
+        }
+    }
+    BARRIER();
+    EQUAL(it->of_a, 300);
+    EQUAL(it->of_b, 300);
+    EQUAL(it->of_c, 300 * 200);
+}
+
 MAIN(CASE(threads_wait_only_for_the_bytes_that_they_use), CASE(an_atomic_that_waits_for_its_word_stops_no_other),
-     CASE(nor_does_a_thread_that_waits_beside_an_atomic))
+     CASE(nor_does_a_thread_that_waits_beside_an_atomic), CASE(news_of_a_neighbour_stops_no_step))

@@ -36,7 +36,12 @@ pub(super) fn origin_of(call: &Call) -> Option<Origin> {
     match call {
         _ if !is_profiled() => None,
         Call::Ask(Question::Leave { .. } | Question::End { .. } | Question::Frontier) => None,
-        Call::Watch(_) | Call::Glance(_) | Call::Borrow { .. } | Call::Handed(_) | Call::Watched => None,
+        Call::Watch(_)
+        | Call::TryWatch(_)
+        | Call::Glance(_)
+        | Call::Borrow { .. }
+        | Call::Handed(_)
+        | Call::Watched => None,
         Call::Touch { .. } | Call::Unlock(_) | Call::UnlockOwn(_) | Call::Alive(_) | Call::Stay => None,
         Call::Renew(_) | Call::SaveOuter(_) => None,
         _ => Some(Origin { code: locate(caller().saturating_sub(1)) }),

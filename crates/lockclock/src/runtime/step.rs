@@ -42,13 +42,20 @@ const fn bit(signal: c_int) -> u64 {
     1 << (signal - 1)
 }
 
-/// Has the instruction that has faulted at `address` run once it may, and then trap.
+/// Has the instruction that has faulted at `address` run once it may, and then trap. Or else it is to fault again, and begin anew.
 pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     let mut uses = privately(|| operands::of(context, address));
     uses.retain(|(range, _)| is_shared(range.start.0 as usize));
     let ranges = privately(|| Vec::from_iter(uses.iter().map(|(range, _)| range.clone())));
     let is_held_back =
         with_driver(|driver| ranges.iter().any(|it| driver.worker().has_held_back_bytes(it.start.page())));
+    // Beside other threads a step waits for all such bytes of its pages. News of those can come at any moment, even during one.
+    let is_last_resort = census::may_be_several() && WAITS.get();
+    if is_held_back && is_last_resort && BEFORE.get().is_some() {
+        end(context);
+        // SAFETY: the mask is whole. It is the one that this handler has outside a step.
+        unsafe { signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, mask_of(context), null_mut()) };
+    }
     if is_held_back && BEFORE.get().is_none() {
         BEFORE_WAITING.get().inspect(|prepare| prepare(&|| would_wait(&ranges)));
         if without_stepping(address, &ranges, context) {
@@ -61,8 +68,14 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
         let pages = ranges.iter().map(|range| range.start.page());
         uses.extend(pages.map(|page| (page.start()..page.next().start(), Access::Read)));
     }
-    let watch = if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) };
-    calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
+    if is_last_resort && !is_held_back {
+        if calls::make_from(None, Call::TryWatch(uses), None).is_err() {
+            return;
+        }
+    } else {
+        let watch = if WAITS.get() { Call::Watch(uses) } else { Call::Glance(uses) };
+        calls::make_from(None, watch, None).expect("a watch without a deadline is never refused");
+    }
     if BEFORE.get().is_some() {
         return;
     }

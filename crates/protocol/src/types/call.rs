@@ -21,7 +21,9 @@ pub enum Call {
     Watch(Vec<(Range<Address>, Access)>),
     /// The same for the runtime, which is handed nothing: it sees the bytes from before their sections, and never waits.
     Glance(Vec<(Range<Address>, Access)>),
-    /// In place of either, where other threads must not find the pages present. They stay absent, and the runtime does
+    /// A [`Call::Watch`] that is refused as [`Refusal::Busy`] if any of its pages may have held-back bytes, and so never waits.
+    TryWatch(Vec<(Range<Address>, Access)>),
+    /// In place of those, where other threads must not find the pages present. They stay absent, and the runtime does
     /// the instruction's work with [`Worker::peek`](crate::worker::Worker::peek) and its like.
     Borrow {
         /// The bytes, each range within a page.

@@ -107,7 +107,10 @@ impl Worker {
                 let access = if self.mappings.is_mapped(address.page()) { Access::Write } else { access };
                 self.then(Step::Touch { address, access });
             }
-            Call::Watch(uses) => self.plan_watch(uses, true),
+            Call::TryWatch(uses) if uses.iter().any(|(it, _)| self.has_held_back_bytes(it.start.page())) => {
+                return Err(Refusal::Busy);
+            }
+            Call::Watch(uses) | Call::TryWatch(uses) => self.plan_watch(uses, true),
             Call::Glance(uses) => self.plan_watch(uses, false),
             Call::Borrow { ranges, overwritten, waits } => self.plan_borrowing(&ranges, &overwritten, waits),
             Call::Handed(word) => self.then(Step::Send(Request::Handed(word).into())),

@@ -359,7 +359,7 @@ impl Driver {
     /// Whether a call could wait for held-back bytes while another of the rank's threads is making an atomic change. That thread could then
     /// not give its lock up, for which their holder may be waiting.
     fn would_stall_atomic(&self, call: &Call) -> bool {
-        matches!(call, Call::Watch(_) | Call::Borrow { waits: true, .. })
+        matches!(call, Call::Watch(_) | Call::TryWatch(_) | Call::Borrow { waits: true, .. })
             && waiting::NEVER_UNDER.get().is_some_and(|&lock| self.worker.holds(lock))
     }
 
@@ -603,7 +603,7 @@ impl Driver {
 /// Whether the next call can bring this one to its end, whatever other workers' programs do. A join is given up for that.
 fn may_be_left(call: &Call) -> bool {
     match call {
-        Call::Lock(_) | Call::Wait { .. } | Call::Sleep(_) | Call::Watch(_) => false,
+        Call::Lock(_) | Call::Wait { .. } | Call::Sleep(_) | Call::Watch(_) | Call::TryWatch(_) => false,
         Call::Ask(Question::Barrier(_) | Question::Leave { .. } | Question::End { .. }) => false,
         Call::Borrow { waits, .. } => !waits,
         _ => true,
