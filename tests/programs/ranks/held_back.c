@@ -149,9 +149,12 @@ static void news_of_a_neighbour_stops_no_step(void) {
         volatile long of_a, of_b, of_c;
         _Alignas(PAGE) long count;
     } *it = region("nested", sizeof *it);
+    long stores = 0;
     pthread_t second;
     OK(pthread_create(&second, NULL, idle, NULL));
-    for (int round = 0; round < 300; round++) {
+    for (int round = 0; round < ROUNDS; round++) {
+        BARRIER();
+        if (rank != 0) OK(pthread_mutex_lock(&it->b));
         BARRIER();
         if (rank == 0) {
             OK(pthread_mutex_lock(&it->a));
@@ -161,18 +164,18 @@ static void news_of_a_neighbour_stops_no_step(void) {
             OK(pthread_mutex_unlock(&it->b));
             OK(pthread_mutex_unlock(&it->a));
         } else {
-            OK(pthread_mutex_lock(&it->b));
             it->of_b++;
             OK(pthread_mutex_lock(&it->c));
-            for (int i = 0; i < 200; i++) it->of_c++;
+            do it->of_c = ++stores;
+            while (__atomic_load_n(&it->count, __ATOMIC_SEQ_CST) == round);
             OK(pthread_mutex_unlock(&it->c));
             OK(pthread_mutex_unlock(&it->b));
         }
     }
     BARRIER();
-    EQUAL(it->of_a, 300);
-    EQUAL(it->of_b, 300);
-    EQUAL(it->of_c, 300 * 200);
+    EQUAL(it->of_a, ROUNDS);
+    EQUAL(it->of_b, ROUNDS);
+    if (rank != 0) EQUAL(it->of_c, stores);
 }
 
 MAIN(CASE(threads_wait_only_for_the_bytes_that_they_use), CASE(an_atomic_that_waits_for_its_word_stops_no_other),
