@@ -112,13 +112,17 @@ fn a_first_machine_that_leaves_the_job_has_its_script_go_on_at_the_end_of_a_tabl
     let sandbox = stage_of(PROGRAM);
     let start = machines(&sandbox, NEVER);
     let run = "env --default-signal=QUIT RUN & echo $! >pid; wait";
-    let first = start(0, &format!("ulimit -c 0; exec 3>table 4<>list; {run}; echo end >&3; cat <&4"));
+    let first = start(
+        0,
+        &format!("ulimit -c 0; exec 3>table 4<>list 5>spare; {run}; echo end >&3; cat <&4; echo new >&5"),
+    );
     let others = [1, 2].map(|index| start(index, "exec RUN 3<>table 4<>list"));
     await_words(&first, "at one");
     let pid = eventually("its id", || fs::read_to_string(sandbox.path("pid")).ok()?.trim().parse().ok());
     others.iter().for_each(|it| signal(it.pid(), Signal::STOP));
-    sandbox.shell("echo second >>table; echo unused >>list").finish().success();
+    sandbox.shell("echo second >>table; echo unused >>list; echo old >>spare").finish().success();
     signal(pid, Signal::QUIT);
     assert_eq!(first.finish().success(), "unused\n");
     assert_eq!(fs::read_to_string(sandbox.path("table")).unwrap(), "first\nsecond\nend\n");
+    assert_eq!(fs::read_to_string(sandbox.path("spare")).unwrap(), "new\n");
 }
