@@ -19,7 +19,10 @@ static void count(int number) {
 
 static void send_after(int number, long milliseconds) {
     timer_t timer;
-    signal(number, count);
+    /* A handler that interrupted the other would have its count overwritten by the older one. */
+    struct sigaction action = {.sa_handler = count, .sa_flags = SA_RESTART};
+    sigaddset(&action.sa_mask, SIGUSR1), sigaddset(&action.sa_mask, SIGUSR2);
+    sigaction(number, &action, NULL);
     timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = number}, &timer);
     timer_settime(timer, 0, &(struct itimerspec){.it_value = {milliseconds / 1000, milliseconds % 1000 * 1000000}}, NULL);
 }
