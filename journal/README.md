@@ -395,3 +395,4 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [What the fixes up to `aebce4d2` cost](2240-what-the-later-fixes-cost.md)
 - [The four tests that had been loosened](2300-the-loosened-tests.md)
 - [Release 0.4.0: what it costs, and how it was checked](2400-the-release.md)
+- [Tests that starved each other](2410-tests-that-starved-each-other.md)
