@@ -43,6 +43,7 @@ pub mod stream_fields;
 mod stream_words;
 pub mod system_call;
 pub mod system_calls;
+pub mod thread_flag;
 pub mod trampolines;
 pub mod unlisted_children;
 pub mod unused_words;

@@ -42,7 +42,11 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     let (number, site) = (call.number, registers[REG_RIP as usize]);
     if is_deputy() {
         dispatch::mark_served(context);
-    } else if in_program() && !is_child() {
+    }
+    if let Some(reading) = clocks::read_for_vdso(call, site as usize) {
+        return give(reading, context);
+    }
+    if !is_deputy() && in_program() && !is_child() {
         runtime::note_programs_stack(registers[libc::REG_RSP as usize] as usize);
     }
     crate::trust::before_system_call(call);
@@ -66,15 +70,19 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
             .or_else(|| services::serve_anyone(call, site as usize, context))
             .or_else(|| crate::trust::around_system_call(call, consider)),
     });
-    let registers = &mut context.uc_mcontext.gregs;
     match emulated {
-        Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
-        Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
+        Some(result) => give(result, context),
         None => {
             let spawning = in_program().then(|| inheritance::stub_for(call, site as u64)).flatten();
-            registers[REG_RIP as usize] = spawning.unwrap_or_else(|| stubs::find(site as u64)) as i64;
+            context.uc_mcontext.gregs[REG_RIP as usize] =
+                spawning.unwrap_or_else(|| stubs::find(site as u64)) as i64;
         }
     }
+}
+
+fn give(result: Result<usize, Errno>, context: &mut ucontext_t) {
+    context.uc_mcontext.gregs[REG_RAX as usize] =
+        result.map_or_else(|error| -i64::from(error.raw_os_error()), |value| value as i64);
 }
 
 fn consider(call: SystemCall) -> Emulated {
@@ -123,8 +131,7 @@ fn only_allocates(call: SystemCall) -> bool {
     [libc::SYS_brk, libc::SYS_mmap, libc::SYS_munmap, libc::SYS_mprotect].contains(&call.number)
 }
 
-/// None of these waits. Timers' handlers make them, and to show the thread's stores first could take longer than a period. So does
-/// the handler of faults, where clocks take a system call, and it would cede the page that it has just got.
+/// None of these waits. Timers' handlers make them, and to show the thread's stores first could take longer than a period.
 ///
 /// Other code that sets a timer does show its stores, since the signal may go to another thread.
 fn is_quick(call: SystemCall) -> bool {

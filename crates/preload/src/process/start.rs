@@ -9,7 +9,7 @@ use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{
     Main, Program, Strings, close_missing_input, environ, hide_from_children, program, strings,
 };
-use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop};
+use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop, thread_flag};
 use crate::remote::descriptors;
 use crate::services::mappings::{signs, transfers, unseen};
 use crate::services::{output, streams};
@@ -34,6 +34,7 @@ interposers! {
         Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
         lockclock_sys::loading::finish();
         crate::trust::policy();
+        crate::stdlib::clocks::prepare();
         dispatch::choose(handler::handle);
         let main = if is_set(THREADS_VARIABLE) { become_worker } else { rank::main };
         real(main, count, arguments, Some(nothing), destruct, unload, stack_end)
@@ -55,6 +56,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     lockclock_sys::address_space::lift_limits();
     runtime::on_exhaustion(rights::blame_limit_on_memory);
     image::bypass_stubs();
+    thread_flag::keep_libcs_private();
     checkpoint::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {

@@ -36,7 +36,6 @@ thread_local! {
 
 /// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
 pub fn greet() {
-    LazyLock::force(&image::VDSO);
     let Ok(door) = env::var(warden::VARIABLE) else { return };
     // The warden of another release would misread what follows.
     if let Ok(line) = env::var(LINE_VARIABLE)
