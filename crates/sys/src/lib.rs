@@ -26,3 +26,4 @@ pub mod stack;
 pub mod tasks;
 pub mod user_signal;
 pub mod warden;
+pub mod watcher;
