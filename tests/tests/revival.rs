@@ -2,6 +2,8 @@
 
 #[path = "revival/childrens_inputs.rs"]
 mod childrens_inputs;
+#[path = "revival/exposure.rs"]
+mod exposure;
 #[path = "revival/file_locks.rs"]
 mod file_locks;
 #[path = "revival/given_id.rs"]

@@ -281,6 +281,11 @@ pub trait Host {
     /// Lets the workers run.
     fn go(&mut self) -> Result<(), Over>;
 
+    /// Obeys [`Order::Probe`](super::Order::Probe).
+    fn check_childless(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
     /// Asks the workers to stand still, and those at barriers to look again. Soon gives those that do stand.
     async fn pause(&mut self) -> Result<Census, Failure>;
 

@@ -9,6 +9,7 @@
 //! Once SIGTERM has come, output that others would relay stays in the manifest, since the signal may have ended them.
 //! So does an unfinished line, at any time, if they would keep that to themselves.
 
+mod exposure;
 mod output;
 
 use super::cut::{deal_pages, is_consistent};
@@ -65,13 +66,14 @@ struct Initiator<'a, D> {
     /// Of the last whole checkpoint.
     manifest: Manifest,
     attempts: u32,
+    early: exposure::Early,
     warnings: BTreeSet<String>,
 }
 
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
-    let mut initiator =
-        Initiator { term, manifest: Manifest::default(), attempts: 0, warnings: BTreeSet::new() };
+    let (manifest, early, warnings) = Default::default();
+    let mut initiator = Initiator { term, manifest, attempts: 0, early, warnings };
     initiator.begin().await?;
     initiator.run().await
 }
@@ -265,14 +267,15 @@ impl<D: Driver> Initiator<'_, D> {
                     || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
-            let is_urgent = self.gather_until(interval, is_due).await?;
+            let is_urgent = self.rest(interval, is_due).await?;
             self.gather_until(Duration::MAX, |state| !state.run.is_still || is_due(state)).await?;
             match self.news()? {
                 (Some(ending), _) => return self.finish(ending).await,
                 (None, true) => return self.take_last_checkpoint().await,
                 (None, false) => {}
             }
-            let had_none = self.manifest.cost.count == 0;
+            // An early one may have come before the program had set anything up.
+            let had_none = self.manifest.cost.count == self.early.count;
             // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
             if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
                 let due = begun + MAX_FIRST_INTERVAL.min(self.guess_cost().await? * RUN_PER_COST);
@@ -283,11 +286,11 @@ impl<D: Driver> Initiator<'_, D> {
             }
             let start = term.now();
             term.change(|state| state.run.has_many_readings = false)?;
-            let _warned_of = self.attempt(false).await?;
+            let is_whole = self.attempt(false).await?.is_ok();
             // Sending goes on beside the program, but one that needs the network itself then hardly moves.
             let cost = term.now() - start;
-            let was_first = had_none && self.manifest.cost.count == 1;
-            let run = cost * if was_first { RUN_PER_FIRST_COST } else { RUN_PER_COST };
+            self.early.charge(term.now(), cost, is_whole);
+            let run = cost * if had_none && is_whole { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = match rules.every {
                 Some(every) => every,
                 None if run <= interval * MAX_GROWTH => MIN_INTERVAL.max(run),

@@ -57,6 +57,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
             Order::Weigh => self.locate(&mut report).await,
+            Order::Probe => self.host.check_childless(),
             Order::Flush => Ok(self.host.flush_output().await?),
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,

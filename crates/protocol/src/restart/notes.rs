@@ -98,6 +98,8 @@ pub enum Order {
     Go,
     /// Say where the master copies of pages are, while the workers run.
     Weigh,
+    /// Fail if the program has a child, which would be in the way of a checkpoint.
+    Probe,
     /// Pass on all that they have printed.
     Flush,
     /// Stop the workers, and take a census.

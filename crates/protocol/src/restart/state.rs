@@ -77,6 +77,8 @@ pub struct Run {
     pub uncopied: Vec<(Birth, u64)>,
     /// A [`Record::ManyReadings`] has come since the last attempt at a checkpoint.
     pub(super) has_many_readings: bool,
+    /// The latest interval in which the program has done what cannot be undone.
+    pub(super) exposed_in: Option<CheckpointId>,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
     pub(super) pieces_on_their_way: usize,
@@ -303,6 +305,9 @@ impl State {
                 }
                 for record in &records {
                     self.run.has_many_readings |= matches!(record, Record::ManyReadings);
+                    if matches!(record, Record::Irreversible(_)) {
+                        self.run.exposed_in = self.run.exposed_in.max(Some(interval));
+                    }
                     if let &Record::Uncopied(_, birth, length) = record.unwrapped() {
                         self.run.uncopied.push((birth, length));
                     }

@@ -619,6 +619,16 @@ impl Host for Machine {
         self.await_workers(|phase| !matches!(phase, Phase::Unborn(_)))
     }
 
+    fn check_childless(&self) -> Result<(), Failure> {
+        let workers = self.term.with(|state| Vec::from_iter(state.run.nodes.workers.keys().copied()))?;
+        let mut workers = workers.into_iter().filter_map(|it| rustix::process::Pid::from_raw(it as i32));
+        let is_parent = workers.any(|it| !lockclock_sys::descendants::children_of(it).is_empty());
+        match is_parent || self.nodes().has_orphans()? {
+            true => Err(Failure::Obstacle("the program has a child".into())),
+            false => Ok(()),
+        }
+    }
+
     fn go(&mut self) -> Result<(), Over> {
         self.term.with(|state| {
             (state.run.workers.is_pausing, state.run.workers.copied) = (false, 0);
