@@ -9,6 +9,7 @@ use crate::base::image;
 use crate::base::program::environ;
 use crate::stdlib::long_texts;
 use crate::trap::wrappers;
+use lockclock::interpose::beyond_namesakes;
 use lockclock::interpose::rebind::{self, StandIn, StandIns};
 use lockclock::runtime;
 use lockclock_protocol::job::Mode;
@@ -134,7 +135,9 @@ fn stand_ins() -> StandIns {
             text.starts_with("dl") || ["alloc", "memalign", "free"].iter().any(|part| text.contains(part));
         // SAFETY: the name is a C string.
         let is_libcs = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr() == *real;
-        is_locking(name) || !is_libcs_anyway && *real != 0 && is_libcs()
+        // libc's table of symbols leads here, for whoever gets past a namesake.
+        let has_moved = overruled.is_empty() && beyond_namesakes(name).is_some();
+        is_locking(name) && !has_moved || !is_libcs_anyway && *real != 0 && is_libcs()
     };
     let stand_in = |(name, ours)| (name, StandIn { real: lockclock::interpose::in_libc(name).addr(), ours });
     objects[own]

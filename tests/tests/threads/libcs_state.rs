@@ -1,7 +1,7 @@
 //! What libc and C++'s library keep for a process is the whole program's, however the program reaches it.
 
 use super::Program;
-use lockclock_tests::Sandbox;
+use lockclock_tests::{Running, Sandbox};
 use std::fs;
 
 fn program() -> Program {
@@ -339,6 +339,32 @@ fn nor_does_it_call_a_librarys_namesakes_or_take_their_calls() {
         let program = Program::with_flags("namesakes_user.c", flags);
         for options in ["", "--on-failure restart"] {
             assert_eq!(program.compare(options, "").success(), "3006003 1.5\n");
+        }
+    }
+}
+
+#[test]
+fn a_library_that_wraps_libc_gets_the_programs_calls_and_none_of_the_runtimes() {
+    for flags in [&["-w", "-fno-builtin"][..], &["-w", "-fno-builtin", "-Wl,-z,now"]] {
+        let program = with_library_and_flags("tracing.c", flags);
+        for options in ["", "--on-failure restart"] {
+            assert_eq!(program.compare(options, "").success(), "120 30 30 1 7 1.5 1\n");
+        }
+        let mut preloaded = program.sandbox.lockclock(&format!("run -- ./{}", program.name));
+        let job = Running::start(preloaded.env("LD_PRELOAD", "./libown.so"));
+        assert_eq!(job.finish().success(), "120 30 30 1 7 1.5 1\n");
+    }
+}
+
+#[test]
+fn so_it_does_in_ranks_wherever_it_is_linked() {
+    let Program { sandbox, .. } = with_library_and_flags("tracing.c", &["-w", "-fno-builtin"]);
+    for [first, second] in [["-lown", "-llockclock"], ["-llockclock", "-lown"]] {
+        let flags = ["-w", "-fno-builtin", "-fPIC", "-DRANK", first, second, "-Wl,-rpath,$ORIGIN"];
+        sandbox.compile_marked("tests/programs/threads/tracing.c", &flags);
+        for mode in ["stop", "restart"] {
+            let job = sandbox.run(&format!("run --ranks 3 --on-failure {mode} --trust own -- ./tracing"));
+            assert_eq!(job.success(), "120 10 10 1 7 1.5 1\n".repeat(3), "{first}, under {mode}");
         }
     }
 }

@@ -77,12 +77,8 @@ pub fn hear() {
     }
 }
 
-/// Adds to some stand-ins, or wraps them, for all such functions that this crate does not define itself. Streams are seen to at once.
-pub fn with_stand_ins(mut stand_ins: StandIns) -> StandIns {
-    if runtime::joined() && !concern_the_job() {
-        return stand_ins;
-    }
-    let wrappers = wrappers! {
+fn for_functions() -> impl Iterator<Item = Wrapper> {
+    let all = wrappers! {
         |_| tell(), || () => shutdown sendmmsg eventfd_write listen kill killpg sigqueue msync truncate truncate64 ftruncate
             ftruncate64 chmod fchmod fchmodat utime utimes utimensat futimens setxattr fsetxattr posix_spawn posix_spawnp popen
             fork _Fork forkpty;
@@ -96,7 +92,21 @@ pub fn with_stand_ins(mut stand_ins: StandIns) -> StandIns {
             __poll_chk ppoll __ppoll_chk select pselect epoll_wait epoll_pwait epoll_pwait2 pause sigsuspend sigwait sigwaitinfo
             sigtimedwait wait waitpid wait4 waitid;
     };
-    for Wrapper { name, inner, outer } in wrappers {
+    all.into_iter()
+}
+
+/// Wraps the stand-in for a function that only a library's wrapper will call, if it is such a function. Gives what to call.
+pub fn around(name: &CStr, stand_in: usize) -> usize {
+    let wrapper = for_functions().find(|it| it.name == name);
+    wrapper.inspect(|it| it.inner.store(stand_in, SeqCst)).map_or(stand_in, |it| it.outer)
+}
+
+/// Adds to some stand-ins, or wraps them, for all such functions that this crate does not define itself. Streams are seen to at once.
+pub fn with_stand_ins(mut stand_ins: StandIns) -> StandIns {
+    if runtime::joined() && !concern_the_job() {
+        return stand_ins;
+    }
+    for Wrapper { name, inner, outer } in for_functions() {
         if let Some(StandIn { real, ours }) = stand_ins.get(name).copied().or_else(|| preferred(name)) {
             inner.store(ours, SeqCst);
             stand_ins.insert(name, StandIn { real, ours: outer });

@@ -86,8 +86,13 @@ macro_rules! staged {
     };
 }
 
-/// Where libc has the functions whose names one of the program's libraries uses for something else.
+/// Where libc has the functions whose names the program's files have too. libc's table of symbols may no longer say.
 pub static BEYOND_NAMESAKES: OnceLock<BTreeMap<&CStr, usize>> = OnceLock::new();
+
+/// Looks one of those up.
+pub fn beyond_namesakes(name: &CStr) -> Option<usize> {
+    BEYOND_NAMESAKES.get()?.get(name).copied()
+}
 
 /// The definition of a symbol that comes after ours, looked up once.
 pub struct Next {
@@ -126,7 +131,7 @@ impl Next {
 
     #[cold]
     fn look_up(&self) -> *mut c_void {
-        if let Some(&address) = BEYOND_NAMESAKES.get().and_then(|all| all.get(self.name)) {
+        if let Some(address) = beyond_namesakes(self.name) {
             return address as *mut c_void;
         }
         // SAFETY: both names are C strings.
@@ -182,6 +187,9 @@ pub fn keeping_dlerror<T>(work: impl FnOnce() -> T) -> T {
 pub fn in_libc(name: &CStr) -> *mut c_void {
     unsafe extern "C" {
         static mut environ: *const c_void;
+    }
+    if let Some(address) = beyond_namesakes(name) {
+        return address as *mut c_void;
     }
     // SAFETY: the variable is only loaded, and the name is a C string.
     unsafe {

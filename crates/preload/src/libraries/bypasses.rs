@@ -6,7 +6,7 @@
 
 use crate::base::image::{self, Definition, Object};
 use crate::base::program::program;
-use lockclock::interpose::fail;
+use lockclock::interpose::{beyond_namesakes, fail};
 use lockclock::runtime;
 use std::ffi::CStr;
 
@@ -34,7 +34,8 @@ pub fn interposer(name: &CStr) -> Option<usize> {
 }
 
 /// Whether a search of all files, or of those after the caller's if it `is_next`, should find an interposer and would not. Ours have no
-/// versions, and come before every library. A library that defines the name itself is called by ours, and must find libc's.
+/// versions, and come before every library. One that has a namesake is found in libc's place. Any other library that
+/// defines the name itself, as an allocator does, is called by ours, and must find the original.
 pub fn would_pass_us_by(name: &CStr, is_next: bool, is_versioned: bool, caller: usize) -> bool {
     let is_executables = program().executable.extent().contains(&caller);
     let is_defined_by_library = || {
@@ -43,6 +44,7 @@ pub fn would_pass_us_by(name: &CStr, is_next: bool, is_versioned: bool, caller: 
     };
     first_name(name).is_some()
         || (is_versioned || is_next && !is_executables)
+            && beyond_namesakes(name).is_none()
             && interposer(name).is_some()
             && (is_executables || !is_defined_by_library())
 }

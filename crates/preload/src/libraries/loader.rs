@@ -11,7 +11,7 @@ use crate::base::own_addresses::for_library;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::{c_char, c_int, c_void};
-use lockclock::interpose::Next;
+use lockclock::interpose::{Next, beyond_namesakes};
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::arch::naked_asm;
 use std::ffi::{CStr, CString, OsStr};
@@ -86,7 +86,7 @@ pub(super) unsafe fn open_for(caller: usize, name: *const c_char, mode: c_int) -
 pub(super) fn original(function: &Next) -> usize {
     let find = |name: &CStr| {
         let mut later = image::objects().into_iter().skip_while(|object| !object.is_this_library()).skip(1);
-        later.find_map(|object| object.symbol(name)).expect("libc has it") as _
+        beyond_namesakes(name).or_else(|| later.find_map(|it| it.symbol(name))).expect("libc has it") as _
     };
     function.found_by(|name| lockclock::runtime::privately(|| find(name))).addr()
 }

@@ -26,13 +26,14 @@ mod users;
 pub use openblas::before_leaving;
 
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
-use crate::base::image::{self, Constructor, Object};
+use crate::base::image::{self, Constructor, Object, is_runtime};
 use crate::base::program::{environ, program};
 use crate::base::{cores, iostreams, layout, stack, stop};
 use crate::services::settings;
 use crate::{atomics, heap};
 use catalogue::Load;
 use libc::{c_int, c_void};
+use lockclock::interpose::beyond_namesakes;
 use lockclock::runtime;
 use lockclock_memory::{PAGE_SIZE, PageBytes};
 use openblas::is_openblas;
@@ -40,17 +41,10 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::Range;
 
-/// The runtimes of C, C++ and Fortran, by the stems of their names. Their globals describe one process.
-const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock";
-
 /// This process's handle for each load of the catalogue that it has made or begun.
 static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new();
 /// The extents of the files whose globals this worker shares.
 static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new();
-
-fn is_runtime(path: &[u8]) -> bool {
-    RUNTIMES.split(' ').any(|name| name.as_bytes() == image::stem(path))
-}
 
 /// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
 /// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
@@ -168,9 +162,11 @@ fn bind_to_interposers(arrivals: &[loader::Arrival]) {
     let ours = image::objects().into_iter().find(Object::is_this_library).expect("this code is loaded");
     let is_their_own =
         |name| arrivals.iter().any(|it| it.constructors.is_some() && it.object.symbol(name).is_some());
+    let stand_in =
+        |name| ours.symbol(name).filter(|_| !is_their_own(name) && beyond_namesakes(name).is_none());
     for arrival in arrivals {
         // SAFETY: an interposer does what the function of its name does.
-        unsafe { arrival.object.rebind(|name| ours.symbol(name).filter(|_| !is_their_own(name))) };
+        unsafe { arrival.object.rebind(stand_in) };
     }
 }
 

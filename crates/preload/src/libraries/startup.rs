@@ -27,7 +27,7 @@ static FIRST: Constructor = withhold;
 
 /// Not even libc has been initialised, unless another library has taken our turn. Then it is too late.
 unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
-    image::avoid_namesakes();
+    image::stand_before_libc();
     // SAFETY: the loader passes the environment, and the process has only this thread.
     let (variables, is_late) =
         unsafe { (strings(environment.cast()).collect::<Vec<_>>(), !environ.is_null()) };
@@ -56,13 +56,14 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
     }
 }
 
-/// All but the private libraries. What is preloaded is private too, since it stands in for parts of libc, and the
-/// runtime itself may call it. So is all that a private library needs, since its constructors may call that.
+/// All but the private libraries. An allocator that is preloaded is private too, since the runtime itself may call it. So is all that a
+/// private library needs, since its constructors may call that.
 fn shareable(preloaded: &[u8]) -> Vec<Object> {
     let preloaded: Vec<_> = preloaded.split(|byte| b": ".contains(byte)).map(image::file_name).collect();
     let libraries = image::objects().into_iter().skip(1).filter(|object| object.identity().is_some());
+    let is_allocator = |it: &Object| preloaded.contains(&it.file_name()) && it.symbol(c"malloc").is_some();
     let (mut private, mut others): (Vec<_>, Vec<_>) =
-        libraries.partition(|it| is_private(it.file_name(), it) || preloaded.contains(&it.file_name()));
+        libraries.partition(|it| is_private(it.file_name(), it) || is_allocator(it));
     while let Some(library) = private.pop() {
         private.extend(others.extract_if(.., |other| library.needed().any(|name| name == other.link_name())));
     }

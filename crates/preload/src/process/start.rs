@@ -57,6 +57,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     runtime::on_exhaustion(rights::blame_limit_on_memory);
     image::bypass_stubs();
     thread_flag::keep_libcs_private();
+    descriptors::keep_runtimes_closes_here();
     checkpoint::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {

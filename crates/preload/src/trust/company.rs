@@ -44,7 +44,7 @@ pub fn role_for(routine: usize) -> Role {
     OWN.with(|own| own.has_children = true);
     let is_pythons =
         runtime::privately(|| image::around(routine).is_some_and(|it| it.is_interpreter_at(routine)));
-    if is_pythons && !files::is_marked_in_libcs_place() { Role::Background } else { Role::Programs }
+    if is_pythons && !files::runtime_calls_marked_code() { Role::Background } else { Role::Programs }
 }
 
 /// To be called before this process answers RPCs, and again when its thread has ended.

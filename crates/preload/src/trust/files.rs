@@ -10,7 +10,6 @@ use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::job::{Consistency, Mode};
-use rustc_hash::FxHashSet;
 use std::cell::LazyCell;
 use std::ffi::CStr;
 use std::ops::Range;
@@ -108,39 +107,25 @@ pub fn sure_to_run(is_programs: bool) -> Option<Unknown> {
         Class::Unknown(code) if is_programs => Some(code.clone()),
         _ if is_alone() => {
             let unknown = judge();
-            in_libcs_place(|file| unknown(file).is_some()).as_ref().and_then(unknown)
+            image::objects().iter().find_map(|file| unknown(file).filter(|_| is_called_by_runtime(file)))
         }
         _ => None,
     })
 }
 
 /// Whether the runtime may call marked code, which then can have no gate.
-pub fn is_marked_in_libcs_place() -> bool {
-    runtime::privately(|| in_libcs_place(is_marked).is_some())
+pub fn runtime_calls_marked_code() -> bool {
+    runtime::privately(|| image::objects().iter().any(|file| is_marked(file) && is_called_by_runtime(file)))
 }
 
-/// One of the wanted files that the runtime's own threads may call in place of libc, where they could take no fault. An executable
-/// at a fixed address has stubs that stand for libc's functions.
-fn in_libcs_place(is_wanted: impl Fn(&Object) -> bool) -> Option<Object> {
-    let names = LazyLock::new(used_of_libc);
-    let mut wanted = image::objects().into_iter().filter(is_wanted);
-    wanted.find(|file| file.base == 0 || file.functions().any(|(name, _)| names.contains(name)))
+/// Whether the runtime's own threads may run it, where they could take no fault.
+fn is_called_by_runtime(file: &Object) -> bool {
+    image::objects().iter().any(|ours| ours.is_this_library() && file.is_called_by_runtime(ours))
 }
 
-/// The names of libc's that the runtime uses.
-fn used_of_libc() -> FxHashSet<&'static CStr> {
-    let files = image::objects();
-    let libcs = files.iter().filter(|file| image::stem(file.file_name()) == b"libc");
-    let libcs: FxHashSet<_> = libcs.flat_map(Object::names).map(|(name, _)| name).collect();
-    let used = files.iter().filter(|file| file.is_this_library()).flat_map(Object::names);
-    used.map(|(name, _)| name).filter(|name| libcs.contains(name)).collect()
-}
-
-/// The unknown files that have neither a function nor a stub which the runtime calls.
+/// The unknown files that the runtime does not call.
 pub fn only_programs() -> Vec<(Object, Option<Unknown>)> {
     runtime::privately(|| {
-        let (mut files, names) = (needing_gates(false), used_of_libc());
-        files.retain(|(file, _)| !file.callable().any(|name| names.contains(name)));
-        files
+        needing_gates(false).into_iter().filter(|(file, _)| !is_called_by_runtime(file)).collect()
     })
 }

@@ -79,6 +79,34 @@ impl Object {
         self.unsealed(|| changes.into_iter().for_each(change));
     }
 
+    /// Does those of its relocations again for which the loader has found `name` at `old`. Lazy calls have yet to look it up.
+    ///
+    /// # Safety
+    /// None of its code may have run, and `new` must give a definition of that name.
+    pub(super) unsafe fn relocate_again(&self, name: &CStr, old: usize, new: impl Fn() -> usize) {
+        let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
+        for relocation in self.relocations().filter(|it| it.r_info >> u32::BITS != 0) {
+            let (place, addend) = (self.base + relocation.r_offset as usize, relocation.r_addend as isize);
+            // SAFETY: the relocation names a symbol of the table, and a place that the loader has written.
+            unsafe {
+                let (symbol, word) =
+                    (&*symbols.add((relocation.r_info >> u32::BITS) as usize), place as *mut usize);
+                match relocation.r_info as u32 {
+                    _ if self.name_of(symbol) != name => {}
+                    R_X86_64_JUMP_SLOT | R_X86_64_GLOB_DAT | R_X86_64_64
+                        if word.read_unaligned() == old.wrapping_add_signed(addend) =>
+                    {
+                        self.unsealed(|| word.write_unaligned(new().wrapping_add_signed(addend)))
+                    }
+                    R_X86_64_COPY => {
+                        self.unsealed(|| word.cast::<u8>().copy_from(new() as _, symbol.st_size as usize))
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
     /// Changes each word of its variables that holds an address of `old` to the one at that index of `new`.
     ///
     /// # Safety

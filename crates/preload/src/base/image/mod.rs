@@ -9,7 +9,7 @@ mod versions;
 
 pub use constructors::{Constructor, Withheld, constructors_in_order};
 pub use lockclock_marking::names::{file_name, stem};
-pub use namesakes::avoid_namesakes;
+pub use namesakes::stand_before_libc;
 pub use static_tls::{__tls_get_addr, Index, own_record, use_static_tls};
 pub use stubs::{ALLOCATOR, bypass_stubs, bypass_stubs_of};
 
@@ -29,6 +29,10 @@ use std::sync::LazyLock;
 type Elf = FileHeader64<NativeEndian>;
 
 const WORD: usize = size_of::<usize>();
+
+/// The runtimes of C, C++ and Fortran, by the stems of their names. Their globals describe one process.
+const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock \
+                        linux-vdso";
 
 /// The code that the kernel has put in the process. It is found at the start, since a handler may ask.
 pub static VDSO: LazyLock<Range<usize>> = LazyLock::new(|| {
@@ -87,6 +91,11 @@ pub fn objects() -> Vec<Object> {
     let by_descriptor = |it: &&mut Object| it.name.to_bytes().starts_with(b"/proc/") && it.is_this_library();
     objects.iter_mut().filter(by_descriptor).for_each(|it| it.name = c"liblockclock.so");
     objects
+}
+
+/// Whether the library at this path is one of the [`RUNTIMES`].
+pub fn is_runtime(path: &[u8]) -> bool {
+    RUNTIMES.split(' ').any(|name| name.as_bytes() == stem(path))
 }
 
 /// The file that holds `address`.
@@ -222,14 +231,18 @@ impl Object {
         let symbols = self.symbols();
         let is_it = |symbol: &&Elf64_Sym| symbol.st_shndx != 0 && self.text(symbol.st_name as usize) == name;
         let symbol = symbols.iter().find(is_it)?;
-        let start = self.base + symbol.st_value as usize;
+        let start = self.base.wrapping_add(symbol.st_value as usize);
         Some(start..start + symbol.st_size as usize)
     }
 
     /// The stub by which an executable that is not position-independent stands for another file's function.
     pub fn stub(&self, name: &CStr) -> Option<usize> {
-        let mut stubs = self.symbols().iter().filter(|it| it.st_shndx == 0 && it.st_value != 0);
-        stubs.find(|it| self.text(it.st_name as usize) == name).map(|it| self.base + it.st_value as usize)
+        self.stubs().find(|&(other, _)| other == name).map(|(_, address)| address)
+    }
+
+    fn stubs(&self) -> impl Iterator<Item = (&'static CStr, usize)> {
+        let stubs = self.symbols().iter().filter(|it| it.st_shndx == 0 && it.st_value != 0);
+        stubs.map(|it| (self.name_of(it), self.base + it.st_value as usize))
     }
 
     /// The functions that it offers to other files, with their addresses.
@@ -241,15 +254,9 @@ impl Object {
     pub fn function_extents(&self) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let functions = self.symbols().iter().filter(|it| it.st_shndx != 0 && it.st_info & 0xF == STT_FUNC);
         functions.map(|symbol| {
-            let start = self.base + symbol.st_value as usize;
+            let start = self.base.wrapping_add(symbol.st_value as usize);
             (self.text(symbol.st_name as usize), start..start + symbol.st_size as usize)
         })
-    }
-
-    /// The names of those, and of the functions for which one of its stubs stands in all files.
-    pub fn callable(&self) -> impl Iterator<Item = &'static CStr> {
-        let functions = self.symbols().iter().filter(|it| it.st_value != 0 && it.st_info & 0xF == STT_FUNC);
-        functions.map(|symbol| self.text(symbol.st_name as usize))
     }
 
     /// The symbols that it defines or uses, each with whether it defines that, and as one for the whole process.
@@ -315,6 +322,10 @@ impl Object {
         let (_, segment) = self.segments(PT_LOAD).find(|(_, range)| range.contains(&start))?;
         // SAFETY: the segment is loaded.
         Some(unsafe { std::slice::from_raw_parts(start as *const u8, segment.end - start) })
+    }
+
+    fn name_of(&self, symbol: &Elf64_Sym) -> &'static CStr {
+        self.text(symbol.st_name as usize)
     }
 
     fn text(&self, offset: usize) -> &'static CStr {

@@ -6,27 +6,57 @@ use object::elf::*;
 use object::{NativeEndian, Pod};
 use std::ffi::CStr;
 
+/// Which of a file's definitions of one name is meant.
+#[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    Version(&'static CStr),
+    /// That of a file which was linked before there were versions.
+    Oldest,
+    /// What `dlsym` gives.
+    Newest,
+}
+
 impl Object {
-    /// Where it has defined the function that the loader would give to `user` for this name. Only two versions that differ keep them apart.
-    pub(super) fn function_for(&self, user: &Object, name: &CStr) -> Option<usize> {
-        let asked = user.versioned(name).next().and_then(|(_, version)| version);
-        let mut functions =
-            self.versioned(name).filter(|(it, _)| it.st_shndx != 0 && it.st_info & 0xF == STT_FUNC);
-        let (symbol, _) =
-            functions.find(|&(_, version)| version.is_none() || asked.is_none() || version == asked)?;
-        Some(self.base + symbol.st_value as usize)
+    /// Which definition its uses of this name ask for.
+    pub(super) fn wanted(&self, name: &CStr) -> Wanted {
+        let version = self.versioned(name).next().and_then(|(_, index)| self.version_of(index));
+        version.map_or(Wanted::Oldest, Wanted::Version)
     }
 
-    /// The symbols of this name that it defines or uses, each with its version.
-    fn versioned(&self, name: &CStr) -> impl Iterator<Item = (&Elf64_Sym, Option<&'static CStr>)> {
-        let symbols = self.symbols().iter().enumerate();
-        let named = symbols.filter(move |(_, symbol)| self.text(symbol.st_name as usize) == name);
-        named.map(|(index, symbol)| (symbol, self.version_of(index)))
+    /// The address that the loader would take from this file for a name, by the loader's rules.
+    pub(super) fn resolve(&self, name: &CStr, wanted: Wanted) -> Option<usize> {
+        const FIRST_VERSION: u16 = VER_NDX_GLOBAL + 1;
+        let defined = || self.versioned(name).filter(|(symbol, _)| symbol.st_shndx != 0);
+        let default = || defined().find(|&(_, index)| self.number_of(index) & VERSYM_HIDDEN == 0);
+        let (symbol, _) = match wanted {
+            Wanted::Version(asked) => {
+                defined().find(|&(_, index)| self.version_of(index).is_none_or(|version| version == asked))
+            }
+            Wanted::Oldest => defined()
+                .find(|&(_, index)| self.number_of(index) & VERSYM_VERSION <= FIRST_VERSION)
+                .or_else(default),
+            Wanted::Newest => default(),
+        }?;
+        let address = self.base.wrapping_add(symbol.st_value as usize);
+        Some(match symbol.st_info & 0xF {
+            // SAFETY: that function chooses the one that suits the processor, and its file has been relocated.
+            STT_GNU_IFUNC => unsafe { std::mem::transmute::<usize, extern "C" fn() -> usize>(address)() },
+            _ => address,
+        })
+    }
+
+    /// The symbols of this name that it defines or uses, each with its index.
+    fn versioned(&self, name: &CStr) -> impl Iterator<Item = (&Elf64_Sym, usize)> {
+        self.symbols().iter().zip(0..).filter(move |(symbol, _)| self.name_of(symbol) == name)
+    }
+
+    fn number_of(&self, symbol: usize) -> u16 {
+        let entry = |table| self.record::<Versym<_>>(table + symbol * size_of::<u16>());
+        self.address(DT_VERSYM).and_then(entry).map_or(VER_NDX_GLOBAL, |it| it.0.get(NativeEndian))
     }
 
     fn version_of(&self, symbol: usize) -> Option<&'static CStr> {
-        let entry: &Versym<_> = self.record(self.address(DT_VERSYM)? + symbol * size_of::<u16>())?;
-        let number = Some(entry.0.get(NativeEndian) & VERSYM_VERSION).filter(|&it| it > VER_NDX_GLOBAL)?;
+        let number = Some(self.number_of(symbol) & VERSYM_VERSION).filter(|&it| it > VER_NDX_GLOBAL)?;
         let name = self.defined_version(number).or_else(|| self.needed_version(number))?;
         Some(self.text(name as usize))
     }
