@@ -5,6 +5,7 @@
 
 mod activity;
 mod clock;
+mod crowd;
 pub mod control;
 mod daemon;
 mod disk;
@@ -67,7 +68,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     info!(address = %plan.addresses[slot.index()], packet_limit = network.packet_limit(), "listening");
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
     let room = room::CoreShare::take(slot, &plan);
-    if room.is_crowded() && !plan.random_addresses {
+    if room.is_overfilled() && !plan.random_addresses {
         program.lay_out_alike();
     }
     let image = lockclock_sys::image::ImageFile::create()?;

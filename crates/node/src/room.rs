@@ -1,5 +1,6 @@
 //! How a machine's cores are shared among its nodes, and whether any are spare for waiting without sleeping.
 
+use crate::crowd::Crowd;
 use crate::plan::Plan;
 use lockclock_protocol::{Slot, Time};
 use lockclock_sys::spin::Manner;
@@ -9,15 +10,21 @@ use std::time::Duration;
 
 /// The most waiting workers that take turns on one core. With more, a turn comes later than a wake-up would.
 const SHARERS: usize = 4;
+/// A node's threads that may spin: its loop and its wake thread.
+const OWN_THREADS: usize = 2;
 /// Workers that stay running for so long count as computing.
 const SPAN: Duration = Duration::from_millis(50);
 
 /// The cores that fall to one node and its workers.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct CoreShare {
     cores: usize,
+    /// The job's nodes on this machine, and the cores that they may use.
+    nodes: usize,
+    usable: usize,
     /// Whether the machine has more ranks than cores.
-    crowded: bool,
+    is_overfilled: bool,
+    crowd: Crowd,
 }
 
 impl CoreShare {
@@ -39,26 +46,33 @@ impl CoreShare {
         if share > 0 && plan.bind.unwrap_or(one_each) {
             keep_to(&cores[usize::from(slot.0) % nodes * share..][..share]);
         }
-        Self { cores: usable / nodes, crowded: here > usable }
+        Self { cores: usable / nodes, nodes, usable, is_overfilled: here > usable, crowd: Crowd::default() }
+    }
+
+    /// Now and then, looks for other programs that want the cores. Tells whether that has changed what fits.
+    pub fn look_around(&mut self, workers: usize, now: Time) -> bool {
+        let was_crowded = self.crowd.is_there();
+        self.crowd.look_if_due(self.usable.max(self.nodes * (workers + OWN_THREADS)), now);
+        self.crowd.is_there() != was_crowded
     }
 
     /// Whether the node can spin and still leave a core to so many workers each.
-    pub fn fits(self, workers: usize) -> bool {
-        workers < self.cores
+    pub fn fits(&self, workers: usize) -> bool {
+        workers < self.cores && !self.crowd.is_there()
     }
 
     /// How many times over so many workers fill the cores.
-    pub fn turn_after(self, workers: usize) -> usize {
+    pub fn turn_after(&self, workers: usize) -> usize {
         workers / self.cores.max(1)
     }
 
     /// Whether ranks must take turns on the cores.
-    pub fn is_crowded(self) -> bool {
-        self.crowded
+    pub fn is_overfilled(&self) -> bool {
+        self.is_overfilled
     }
 
     /// How so many workers may wait.
-    pub fn manner(self, workers: usize) -> Manner {
+    pub fn manner(&self, workers: usize) -> Manner {
         if self.fits(workers) {
             Manner::Spin
         } else if self.fits(workers.div_ceil(SHARERS)) {

@@ -461,6 +461,13 @@ impl Workers {
         self.spinner.stand_back(SHORT_SECTION, || !self.switchboard.is_quiet())
     }
 
+    /// Nobody spins while other programs crowd the machine.
+    pub fn adapt_to_load(&mut self, now: Time) {
+        if self.room.look_around(self.workers.len(), now) {
+            self.switchboard.set_manner(self.room.manner(self.workers.len()));
+        }
+    }
+
     /// Whether the node has a core to spin on.
     pub fn leave_room(&self) -> bool {
         self.room.fits(1)

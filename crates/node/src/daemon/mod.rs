@@ -188,6 +188,7 @@ impl<'a> Daemon<'a> {
             self.receive_requests();
             self.answer_interrupts();
             turned = now();
+            self.workers.adapt_to_load(turned);
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
                 self.report_scripts();
