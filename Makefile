@@ -1,4 +1,4 @@
-# `make demo` shows lockclock at work, and `make test` runs every test.
+# `make demo` shows lockclock at work, and `make test` runs the tests.
 
 CARGO   ?= cargo
 MATURIN ?= maturin
@@ -13,13 +13,13 @@ export CARGO_TARGET_DIR := $(CURDIR)/target
 WRAPPERS  := $(shell cat crates/cli/one-word.names)
 MARKED_CC := LOCKCLOCK_CC="$(CC)" target/quick/lockclock cc
 
-.PHONY: all quick quick-product demo product install wheel uninstall test needs privileged-tests known-bugs known-issues planted-bugs random fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick quick-product demo product install wheel uninstall test-binaries test test-long soak test-costs needs privileged-tests known-bugs known-issues random fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for benchmarks.
 all:
 	$(CARGO) build --release --workspace
 
-# Without it, for the tests. The examples bring in the tests' features, so that no crate is compiled again for those.
+# Without it, for the tests. Some of those run the examples.
 quick:
 	$(CARGO) build --profile quick --workspace --lib --bins --examples
 
@@ -60,18 +60,33 @@ uninstall:
 		share/man/man1/lockclock.1 share/man/man1/lockclock-*.1 share/bash-completion/completions/lockclock \
 		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 
-# A test is a cluster whose nodes spin as if the machine were theirs, so one for each core would starve the others.
-test: export RUST_TEST_THREADS ?= $(shell echo $$((2 + $$(nproc) / 4)))
+# The unit tests, the simulator with its planted bugs, and the end-to-end tests' own code.
+TEST_BUILD := --workspace --features lockclock-sim/planted-bugs
+test-binaries:
+	$(CARGO) test --no-run --profile sim $(TEST_BUILD) --lib --bins --tests
+
+# The seeds follow from the code, so that a run can be repeated. ONLY=TEXT keeps the tests whose names have that text.
+export TEST_SEED ?= $(shell find crates -name '*.rs' | LC_ALL=C sort | xargs cat | cksum | cut -d' ' -f1)
+QUEUE := TESTED_PROFILE=$(TESTED_PROFILE) tests/scripts/test_queue.py
+QUEUED = --cargo-profile sim $(TEST_BUILD) --lib --bins --tests $(ONLY)
+
 # What is missing is said first, to fail early, and again last, where it is seen.
-test: needs quick
-	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
-	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_CONSISTENCY=auto TESTED_VOLATILE=plain $(CARGO) test --profile quick --workspace --no-fail-fast \
-		--test threads --test openmp --test libraries --test packaged --test python --test imaging --test restart \
-		--test ranks --test faults --test disk
-	TESTED_PROFILE=$(TESTED_PROFILE) TESTED_BUILD=plain $(CARGO) test --profile quick --workspace --no-fail-fast \
-		--test openmp --test libraries
-	TESTED_PROFILE=$(TESTED_PROFILE) tests/independent/run.py
+test: needs quick test-binaries
+	$(CARGO) test --quiet --doc --profile sim $(TEST_BUILD) $(ONLY)
+	$(QUEUE) short $(QUEUED)
 	@tests/scripts/needs.sh
+
+# The repeats that inject no fault, the known bugs, and older kernels.
+test-long: needs quick test-binaries
+	$(QUEUE) long $(QUEUED)
+
+# The tests of `make test` with fresh seeds, under overload, until it is interrupted.
+soak: needs quick test-binaries
+	$(QUEUE) soak $(QUEUED)
+
+# Takes what each test has cost in the runs since the last time into tests/costs.tsv.
+test-costs:
+	$(QUEUE) learn
 
 needs:
 	@tests/scripts/needs.sh
@@ -85,11 +100,6 @@ known-bugs: quick
 
 known-issues:
 	tests/scripts/known_issues.py
-
-# Proves that the simulator still catches each bug of crates/planted. The first line builds its command too.
-planted-bugs:
-	$(CARGO) test --profile sim --package lockclock-sim --features planted-bugs --test scripted
-	target/sim/lockclock-sim bugs
 
 # Random programs on real processes, with fresh seeds. Each takes about a second of one core.
 random: quick

@@ -12,6 +12,7 @@ needs() { "${@:3}" &>/dev/null || { echo "make test needs $1, for $2" >&2 && sta
 wants() { has "${@:3}" || echo "not tested, for want of $1: $2" >&2; }
 
 needs "a C compiler" "the programs under test" has cc
+needs "cargo-nextest" "the queue of tests" cargo nextest --version
 needs "awk" "reading the kernel's counters" has awk
 needs "Python 3.9" "the independent check" python3 -c 'import sys; assert sys.version_info >= (3, 9)'
 needs "iproute2 and util-linux" "cutting machines off" has ip tc nsenter setpriv unshare
@@ -28,5 +29,6 @@ wants pkgconf "make install" pkg-config
 wants "slurm-wlm and munge" "starting under Slurm" munged slurmctld slurmd srun
 wants bsdutils "output to a terminal under restart" script
 wants tmux "lockclock top" tmux
+((EUID == 0)) || [ -n "${AS_ROOT:-}" ] || echo "not tested, for want of root or AS_ROOT=sudo: tests/privileged" >&2
 ((EUID)) || wants perl "another user at the status socket" perl
 exit $status

@@ -1,4 +1,4 @@
-//! The harness of the end-to-end tests: builds the command, compiles C programs, and runs jobs.
+//! The harness of the end-to-end tests: compiles C programs, and runs jobs with the command that `make quick` has built.
 //!
 //! Under root, everything that a test starts runs as an ordinary user.
 //!
@@ -11,6 +11,8 @@
 mod hangs;
 mod process;
 mod sandbox;
+mod setting;
 
 pub use process::{Finished, Running, Signal, eventually, is_alive, signal};
-pub use sandbox::{Sandbox, builds_are_plain, has_libraries, installed, repository};
+pub use sandbox::{Sandbox, has_libraries, installed, repository};
+pub use setting::{builds_are_plain, built, note_fault, seed};

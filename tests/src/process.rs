@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 /// How long anything may take before it counts as a hang. No test measures time with it.
 const HANG: Duration = Duration::from_secs(300);
 const SHOWN_BYTES: usize = 8000;
+/// In a command or its errors, these show that a script or a program has injected a fault.
+const SIGNS_OF_FAULTS: [&str; 7] = ["chaos", "kill", "SIG", "strace", "died", "dead", "lost"];
 
 /// Polls until `probe` gives something, and panics with `what` if it never does.
 #[track_caller]
@@ -30,6 +32,7 @@ fn poll<T>(mut probe: impl FnMut() -> Option<T>) -> Option<T> {
 
 /// Signals one process, which may be gone already.
 pub fn signal(pid: u32, signal: Signal) {
+    crate::note_fault();
     let _ = rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }
 
@@ -145,6 +148,10 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        let said = self.command.clone() + &self.stderr.end();
+        if SIGNS_OF_FAULTS.iter().any(|sign| said.contains(sign)) {
+            crate::note_fault();
+        }
         if thread::panicking() {
             let (status, stdout, stderr) = (self.child.try_wait(), self.stdout.end(), self.stderr.end());
             eprintln!("{}\nstatus: {status:?}\nstdout:\n{stdout}\nstderr:\n{stderr}", self.command);

@@ -1,5 +1,6 @@
 //! A scratch directory that holds the command, its library and a test's programs.
 
+use crate::setting::{builds_are_plain, built, is_auto};
 use crate::{Finished, Running, Signal, eventually, signal};
 use std::ffi::OsStr;
 use std::io::{self, Write};
@@ -12,44 +13,13 @@ use std::{fs, thread};
 /// The user and group `nobody`.
 const NOBODY: u32 = 65534;
 
-/// The directory of the command and the library, built once: in `TESTED_PROFILE`, or else as the test itself was.
-static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
-    let test = std::env::current_exe().unwrap();
-    let own = test.ancestors().nth(2).unwrap();
-    let directory = std::env::var_os("TESTED_PROFILE").map_or(own.to_owned(), |it| own.with_file_name(it));
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo
-        .args(["build", "--quiet", "--workspace", "--lib", "--bins", "--examples"])
-        .current_dir(repository());
-    // Cargo describes this package in the environment, and build scripts that watch it would run again.
-    for (name, _) in std::env::vars_os() {
-        let text = name.to_string_lossy();
-        if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
-            cargo.env_remove(name);
-        }
-    }
-    if !directory.ends_with("debug") {
-        cargo.arg("--profile").arg(directory.file_name().unwrap());
-    }
-    succeed(&mut cargo);
-    directory
-});
+/// How a job's arguments begin. The repeat under `auto` is for those that name no consistency of their own.
+static RUN: LazyLock<&str> = LazyLock::new(|| if is_auto() { "run --consistency auto " } else { "run " });
 
-/// How a job's arguments begin. `TESTED_CONSISTENCY` is for those that name no consistency of their own.
-static RUN: LazyLock<String> = LazyLock::new(|| {
-    std::env::var("TESTED_CONSISTENCY").map_or("run ".to_owned(), |it| format!("run --consistency {it} "))
-});
-
-/// Whether programs are built by the plain compilers, as `TESTED_BUILD=plain` asks, so that their jobs are strict.
-pub fn builds_are_plain() -> bool {
-    std::env::var_os("TESTED_BUILD").is_some_and(|it| it == "plain")
-}
-
-/// Whether `source` is listed as one whose `volatile` only forces plain accesses, or `TESTED_VOLATILE=plain` says so of all.
+/// Whether `source` is listed as one whose `volatile` only forces plain accesses. The repeat under `auto` takes all to be.
 fn has_plain_volatile(source: &Path) -> bool {
     let programs = repository().join("tests/programs");
-    std::env::var_os("TESTED_VOLATILE").is_some_and(|it| it == "plain")
-        || include_str!("../programs/plain_volatile.txt").lines().any(|it| programs.join(it) == source)
+    is_auto() || include_str!("../programs/plain_volatile.txt").lines().any(|it| programs.join(it) == source)
 }
 
 /// The root of the source tree.
@@ -127,7 +97,7 @@ impl Sandbox {
 
     /// Brings in a file that the workspace builds.
     pub fn install(&self, name: &str) {
-        let (from, to) = (BUILT.join(name), self.0.path().join(Path::new(name).file_name().unwrap()));
+        let (from, to) = (built().join(name), self.0.path().join(Path::new(name).file_name().unwrap()));
         if fs::hard_link(&from, &to).is_err() {
             // Were this process to write the copy, another test's fork could keep it open and unrunnable.
             succeed(Command::new("cp").arg(from).arg(to));
@@ -180,7 +150,7 @@ impl Sandbox {
         };
         let mut command = Command::new(if marked { self.path("lockclock") } else { plain.into() });
         if marked {
-            command.arg(wrapper).env("XDG_CACHE_HOME", &*BUILT);
+            command.arg(wrapper).env("XDG_CACHE_HOME", built());
             command.args(has_plain_volatile(&source).then_some("-fno-atomic-volatile"));
         }
         let flags = flags.iter().filter(|&&flag| marked || flag != "-fatomic-volatile");
@@ -233,7 +203,7 @@ impl Sandbox {
     pub fn lockclock(&self, arguments: &str) -> Command {
         let mut command = self.command(self.path("lockclock"));
         let arguments =
-            arguments.strip_prefix("run ").map_or(arguments.to_owned(), |rest| RUN.clone() + rest);
+            arguments.strip_prefix("run ").map_or(arguments.to_owned(), |rest| RUN.to_string() + rest);
         command.args(arguments.split_whitespace());
         command
     }

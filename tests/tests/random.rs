@@ -1,12 +1,23 @@
-//! Random programs with fresh seeds, in every mode and placement. `crates/random` makes them.
+//! Random programs, in every mode and placement. `crates/random` makes them.
 
-use lockclock_tests::{Running, Sandbox};
+use lockclock_tests::{Running, Sandbox, seed};
 
 fn run(arguments: &str) {
+    run_from(seed(), arguments);
+}
+
+fn run_from(first: u64, arguments: &str) {
     let sandbox = Sandbox::new();
     sandbox.install("lockclock-random");
     let mut command = sandbox.command(sandbox.path("lockclock-random"));
-    command.args(arguments.split(' ')).args(["--failures", "1", "--patience", "200"]);
+    command.args(arguments.split(' ')).args([
+        "--seed",
+        &first.to_string(),
+        "--failures",
+        "1",
+        "--patience",
+        "200",
+    ]);
     Running::start(&mut command).finish().success();
 }
 

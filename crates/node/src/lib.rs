@@ -5,8 +5,8 @@
 
 mod activity;
 mod clock;
-mod crowd;
 pub mod control;
+mod crowd;
 mod daemon;
 mod disk;
 pub mod emulation;

@@ -6,7 +6,6 @@ use crate::stoppable::{
 use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, installed, is_alive, signal};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use std::fs;
-use std::hash::{BuildHasher, RandomState};
 use std::io::{PipeWriter, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread::sleep;
@@ -846,7 +845,8 @@ fn but_it_stops_the_job_if_a_child_has_written_there() {
 #[test]
 fn jobs_that_are_stopped_at_random_moments_end_as_natively() {
     let mut stops_left: u32 = std::env::var("LOCKCLOCK_STOPS").map_or(12, |it| it.parse().unwrap());
-    let random = |bound: u64| RandomState::new().hash_one(0) % bound;
+    let mut chance = fastrand::Rng::with_seed(lockclock_tests::seed());
+    let mut random = |bound: u64| chance.u64(..bound);
     while stops_left > 0 {
         let habit = ["", "blocked", "tmpfile", "polite_handler"][random(4) as usize];
         let (job, mut story) = (Stoppable::new(&format!("300 {habit}")), vec![habit.to_owned()]);

@@ -12,6 +12,7 @@ fn it_catches_up_unless_the_disk_is_another_job_s() {
     let network = Rc::new(Network::loopback(3, Rc::new(move |program| starter.sandbox.command(program))));
     let arguments = "--on-failure continue --failure-timeout 2s --ranks 6 -- ./bank work".split(' ');
     let (lockclock, folder) = (bank.sandbox.path("lockclock"), bank.sandbox.path(""));
+    lockclock_tests::note_fault();
     let mut cluster =
         Cluster::start(network, &lockclock, &folder, arguments.map(Into::into).collect(), true).unwrap();
     let go_on = |cluster: &mut Cluster| {

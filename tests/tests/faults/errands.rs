@@ -21,6 +21,7 @@ fn a_write_through_another_threads_file_is_made_once_whoever_dies() {
     let (lockclock, folder) = (sandbox.path("lockclock"), sandbox.path(""));
     let network = Rc::new(Network::loopback(5, Rc::new(move |program| sandbox.command(program))));
     let arguments = format!("{CONTINUE} --count-main -- ./errands").split(' ').map(Into::into).collect();
+    lockclock_tests::note_fault();
     let mut cluster = Cluster::start(network, &lockclock, &folder, arguments, false).unwrap();
     await_line(&mut cluster, "writer 0 is busy");
     // The caller that holds the stream's lock dies, and then the owner of the descriptor.

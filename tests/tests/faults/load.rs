@@ -22,6 +22,7 @@ fn a_machine_whose_link_is_flooded_by_the_job_is_not_taken_for_dead() {
     network.narrow(5, 60).expect("this test needs the kernel's tbf queue");
     let arguments =
         "--nodes-per-host 4 --ranks 96 --on-failure continue -- ./flood".split(' ').map(Into::into);
+    lockclock_tests::note_fault();
     let mut cluster =
         Cluster::start(Rc::new(network), &lockclock, &folder, arguments.collect(), false).unwrap();
     for machine in 0..6 {

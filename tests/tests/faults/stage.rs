@@ -120,6 +120,7 @@ impl Stage {
         let network = Rc::new(network(Rc::new(move |program| sandbox.command(program))));
         let arguments =
             format!("{options} --ranks {N} -- ./puppet").split_whitespace().map(Into::into).collect();
+        lockclock_tests::note_fault();
         let mut stage =
             Self { cluster: Cluster::start(network, &lockclock, &folder, arguments, false).unwrap(), door };
         let mut puppets = [(); N].map(|()| stage.greet());

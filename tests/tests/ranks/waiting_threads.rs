@@ -25,7 +25,7 @@ fn is_stopped(case: &str, reason: &str) {
 fn by_default_a_buffer_that_has_changed_its_lock_can_be_cleared() {
     let sandbox = lockclock_tests::Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/waiting_threads.c");
-    // In this form it is given no `TESTED_CONSISTENCY`.
+    // In this form the repeat under `auto` gives it no consistency.
     let mut command = sandbox.lockclock("run");
     command.args([
         "--ranks=3",
