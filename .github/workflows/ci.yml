@@ -16,6 +16,7 @@ jobs:
       - uses: actions/checkout@v4
       - name: Install Rust
         run: rustup toolchain install 1.95 --profile minimal --component clippy,rustfmt && rustup default 1.95
+      - uses: mamba-org/setup-micromamba@v2
       - uses: Swatinem/rust-cache@v2
       # Ubuntu forbids them by default, and the tests make their networks in them.
       - name: Allow unprivileged user namespaces

@@ -95,8 +95,10 @@ slow-timeout = {{ period = "300s", terminate-after = {12 if tier == "long" else 
 def run(tier: str, arguments: list[str], seed: str) -> int:
     MEASURED.mkdir(parents=True, exist_ok=True)
     # A soak's costs are those of overload, so they are not learnt.
-    measured = tempfile.NamedTemporaryFile(dir=MEASURED, suffix=".tsv", delete=tier == "soak")
-    with measured, tempfile.NamedTemporaryFile("w", suffix=".toml") as config:
+    with (
+        tempfile.NamedTemporaryFile(dir=MEASURED, suffix=".tsv", delete=tier == "soak") as measured,
+        tempfile.NamedTemporaryFile("w", suffix=".toml") as config,
+    ):
         config.write(configuration(tier))
         config.flush()
         print(f"TEST_SEED={seed}", flush=True)
