@@ -576,6 +576,13 @@ static void link_for_a_child_to_turn(void) {
     use(file);
 }
 
+static void link_that_children_turn(void) {
+    CHECK(system("ln -sfn first latest") == 0);
+    int file = open("latest/result", O_WRONLY);
+    CHECK(system("ln -sfn second latest") == 0);
+    use(file);
+}
+
 // A child makes the parameters, and another removes them.
 static void passing_parameters(void) {
     CHECK(system("cp -p one parameters") == 0 && close(open("parameters", O_RDONLY)) == 0);
@@ -604,9 +611,13 @@ static void parameters_beside_a_child(void) { CHECK(system("true") == 0), usleep
 
 static void parameters_beside_a_link(void) { CHECK(symlink("log", "latest") == 0), parameters(); }
 
-// It points the link elsewhere, or has a child do so, when it has read them.
+// It points the link elsewhere when it has read them.
 static void relinked_parameters(void) {
     CHECK(close(open("parameters", O_RDONLY)) == 0 && unlink("parameters") == 0 && symlink("two", "parameters") == 0);
+    be_killed();
+}
+
+static void parameters_that_a_child_relinks(void) {
     CHECK(close(open("next", O_RDONLY)) == 0 && system("ln -sf two next") == 0);
     be_killed();
 }
@@ -915,6 +926,8 @@ int main(int count, char **arguments) {
     SCENE(parameters_beside_a_child);
     SCENE(parameters_beside_a_link);
     SCENE(relinked_parameters);
+    SCENE(parameters_that_a_child_relinks);
+    SCENE(link_that_children_turn);
     SCENE(produced_shots);
     SCENE(awaited_shots);
     SCENE(undumpable);

@@ -1055,7 +1055,7 @@ fn but_not_with_a_change_between_its_samples() {
 }
 
 #[test]
-fn a_link_to_an_input_is_excused_only_if_the_job_or_a_child_has_changed_that_link() {
+fn a_link_to_an_input_is_excused_only_if_the_job_has_changed_that_link() {
     let (options, setup) = (
         format!("{NO_CHECKPOINTS} --rerun-children"),
         "echo 1 > one; echo 2 > two; ln -s one parameters; ln -s one next",
@@ -1067,6 +1067,7 @@ fn a_link_to_an_input_is_excused_only_if_the_job_or_a_child_has_changed_that_lin
         assert!(said.contains("parameters has changed"), "{said}");
     }
     ends_as_natively(&options, setup, "relinked_parameters");
+    is_stopped(&options, setup, "parameters_that_a_child_relinks", "next has changed");
 }
 
 #[test]
@@ -1155,7 +1156,8 @@ fn but_one_is_that_leads_to_the_same_or_that_the_job_has_turned() {
     assert_as_native(&sandbox, job, 0);
     ends_as_natively(NO_CHECKPOINTS, TWO_JOBS, "link_to_turn");
     let options = format!("{NO_CHECKPOINTS} --rerun-children");
-    set_back(&Sandbox::new(), &options, TWO_JOBS, "link_for_a_child_to_turn").finish().success();
+    ends_as_natively(&options, TWO_JOBS, "link_that_children_turn");
+    is_stopped(&options, TWO_JOBS, "link_for_a_child_to_turn", "current has changed");
 }
 
 /// Runs `local_parameters` on three machines, each with its folder `diskI` as `local`, and loses the first.

@@ -24,6 +24,8 @@ mod queues;
 mod shared_files;
 #[path = "revival/surroundings.rs"]
 mod surroundings;
+#[path = "revival/watched_children.rs"]
+mod watched_children;
 
 use lockclock_tests::{Running, Sandbox, Signal, eventually, is_alive, signal};
 use lockclock_workloads::chaos::Network;

@@ -92,6 +92,8 @@ enum Command {
     ShowRest,
     #[command(name = launch::nodes::leftovers::HOLD_COMMAND, hide = true)]
     HoldInput,
+    #[command(name = launch::nodes::leftovers::ANSWER_COMMAND, hide = true)]
+    AnswerCalls,
     /// Measure a workload on a cluster, checking every answer
     Bench {
         #[command(flatten)]
@@ -127,6 +129,7 @@ impl Command {
             Self::SendRest => launch::nodes::leftovers::send(),
             Self::ShowRest => launch::nodes::leftovers::show(),
             Self::HoldInput => launch::nodes::leftovers::hold(),
+            Self::AnswerCalls => launch::nodes::leftovers::answer(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),

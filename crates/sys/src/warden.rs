@@ -127,8 +127,10 @@ pub enum FromWorker {
     Signalled(Duration),
     /// Its [board](crate::signal_board) is at this address. Answered by [`ToWorker::Steps`].
     Board(u64),
-    /// A child is about to run in this directory, with these arguments. Answered by a lease.
-    Command(OsString, Vec<OsString>),
+    /// It is about to start a child, which may know the program by this id that it has lost. Answered by [`ToWorker::Watch`].
+    AskWatch(Option<u32>),
+    /// It has waited for a child. Answered by a lease.
+    Reaped,
     /// With `--data`: this thread is about to start a child. Answered by a lease.
     Spawning(i32),
     /// The process with this id has sent SIGTERM, or is an ancestor of that. Answered by [`ToWorker::Descends`].
@@ -232,6 +234,8 @@ pub enum ToWorker {
     Offsets(bool),
     /// How far it had got ready for each of the users' signals, before the job went back, and until when [`since_boot`] they wait for that.
     Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()], Duration),
+    /// How that child is to have itself watched, if it is.
+    Watch(Option<crate::watcher::Plan>),
     /// Whether it has descended from the program, if that is known.
     Descends(Option<bool>),
     /// Take whatever answer has come for your call, and say again where you stand. To a rank that has prepared: all
@@ -245,27 +249,13 @@ pub enum ToWorker {
     Become(Blueprint),
 }
 
-/// How likely it is that a child's failure is due to a SIGTERM that comes at about that time.
+/// An end that the program has seen, and that a SIGTERM at about that time may have caused. No checkpoint may then keep it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Suspicion {
-    /// Its status may as well be its answer. The checkpoint before is the safer one, if the job can go back to that.
-    Slight,
-    /// It looks like an ordinary end. That is as a slight one, unless the signal follows at once.
-    Brief,
-    /// No checkpoint may keep it.
+    /// That of a child which could have turned the signal into its status.
     Strong,
-    /// The end of another program's socket. It is as a brief one, and counts too if only the job's command has the signal.
-    Closed,
-    /// The end of another program's pipe, or a child's death by SIGTERM. It is as a strong one, and counts then too.
+    /// That of another program's pipe or socket, or a child's death by SIGTERM. It counts too if only the job's command has the signal.
     Ended,
-}
-
-impl Suspicion {
-    /// Of a status other than 0, as `wait4` or `waitid` gives it. A shell passes on its own child's death as a status.
-    pub fn of_status(status: c_int) -> Self {
-        let deaths = [libc::SIGTERM, 128 + libc::SIGTERM, (128 + libc::SIGTERM) << 8];
-        if deaths.contains(&status) { Self::Strong } else { Self::Slight }
-    }
 }
 
 /// Where a worker stands.
@@ -312,14 +302,11 @@ pub enum Change {
     /// That nothing lies under the second name, which the first one's file is to have too.
     Link(Name, Name),
     /// The offset in a file that the program has inherited, and so shares with its warden.
-    /// A child has already moved it from this offset, if one is given.
-    InheritedOffset(RawFd, Option<u64>),
+    InheritedOffset(RawFd),
     /// The locks on an open file, by a call that fails if another has one.
     Lock(RawFd, FileLock),
     /// Whatever the program that it is about to start will do.
     Spawn,
-    /// None, but it has waited for the last of its children.
-    Reaped,
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
 }

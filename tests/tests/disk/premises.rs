@@ -73,10 +73,19 @@ fn stopped_script(script: &str, setup: &str, variables: &str) -> Sandbox {
 
 /// A job of the script that has begun after `setup`, and has been stopped after `change`.
 fn stopped_after(script: &str, setup: &str, variables: &str, change: &str) -> Sandbox {
+    stopped_with("", script, setup, variables, change)
+}
+
+/// The same for a job whose children are watched.
+fn watched(script: &str, setup: &str, change: &str) -> Sandbox {
+    stopped_with("--rerun-children", script, setup, "SHOT=1", change)
+}
+
+fn stopped_with(options: &str, script: &str, setup: &str, variables: &str, change: &str) -> Sandbox {
     let sandbox = Sandbox::new();
     let files = format!("cat > shot.py <<'END'\n{script}\nEND\necho VELOCITY = 1500 > model.py; {setup}");
     sandbox.shell(&files).finish().success();
-    let job = start(&sandbox, variables, "");
+    let job = start(&sandbox, variables, options);
     job.eventually("the program to rest", || job.stderr().contains("resting").then_some(()));
     sandbox.shell(change).finish().success();
     signal(job.pid(), Signal::TERM);
@@ -106,7 +115,9 @@ fn the_jobs_own_child_may_have_changed_an_input() {
     }
     for edit in ["sed -i s/4/5/ depth", "echo 50 > depth"] {
         let script = SCRIPT.replace("os.write(2", &format!("os.system('{edit}')\nos.write(2"));
-        let sandbox = stopped_script(&script, "echo 40 > depth", "SHOT=1");
+        let unwatched = stopped_script(&script, "echo 40 > depth", "SHOT=1");
+        assert!(start(&unwatched, "SHOT=1", "--resume").finish().failure().contains("depth has changed"));
+        let sandbox = watched(&script, "echo 40 > depth", "true");
         sandbox.shell("echo 60 > depth").finish().success();
         let said = start(&sandbox, "SHOT=1", "--resume").finish().failure();
         assert!(said.contains("depth has changed since the program read it"), "{said}");
@@ -182,7 +193,7 @@ fn the_job_itself_may_have_turned_a_link_on_the_way_to_an_input() {
 }
 
 #[test]
-fn a_change_during_a_childs_life_is_its_own_only_if_its_command_leads_there() {
+fn a_change_during_a_childs_life_is_its_own_only_if_it_has_made_that() {
     if !installed(&["/usr/bin/python3"]) {
         return;
     }
@@ -190,14 +201,13 @@ fn a_change_during_a_childs_life_is_its_own_only_if_its_command_leads_there() {
         |command: &str| SCRIPT.replace("os.write(2", &format!("os.system('{command}')\nos.write(2"));
     let setup = r#"echo 40 > depth; echo 'sh inner.sh' > outer.sh; echo 'echo 50 > "$PWD/depth"' > inner.sh"#;
     for command in ["sh outer.sh", "sed -i s/4/5/ dep*"] {
-        let sandbox = stopped_script(&running(command), setup, "SHOT=1");
+        let sandbox = watched(&running(command), setup, "true");
         assert_eq!(start(&sandbox, "SHOT=1", "--resume").finish().success(), "1 40 1500\n");
     }
     let script = running("echo resting >&2; until [ -e changed ]; do sleep 0.02; done")
         .replace("while not", "open('reaped', 'w')\nwhile not");
     let change = "echo 50 > depth; touch changed; until [ -e reaped ]; do sleep 0.02; done";
-    let said =
-        start(&stopped_after(&script, setup, "SHOT=1", change), "SHOT=1", "--resume").finish().failure();
+    let said = start(&watched(&script, setup, change), "SHOT=1", "--resume").finish().failure();
     assert!(said.contains("depth has changed since the program read it"), "{said}");
 }
 

@@ -1,12 +1,10 @@
 //! With `--rerun-children`, an input that has changed is not put down to a child.
 
 use super::*;
-use std::time::{Duration, SystemTime};
 
 fn play(options: &str, how: &str) -> Play {
     let sandbox = stage_of("tests/programs/tool_user.c");
-    // The pause only keeps these files clear of a child's time.
-    sandbox.shell("echo 1500 | tee model copy errors; mkdir inner; sleep 0.1").finish().success();
+    sandbox.shell("echo 1500 | tee model copy errors; mkdir inner").finish().success();
     Play::on(sandbox, &format!("{NEVER} --rerun-children {options}"), how)
 }
 
@@ -24,7 +22,7 @@ fn one_that_came_while_a_child_ran_is_not_read_again_once_it_is_edited() {
         play.open(gate);
         await_words(&play.job, next);
     }
-    assert!(finish(play).failure().contains("model has changed"));
+    play.assert_cannot_go_back("model has changed");
 }
 
 #[test]
@@ -53,18 +51,13 @@ fn play_commands(commands: &str) -> Play {
     let sandbox = stage_of("tests/programs/tool_user.c");
     fs::write(sandbox.path("commands"), commands).unwrap();
     let files = "echo 1500 | tee model copy; echo velocity=model > shot.par
-        echo 'ls copy >/dev/null; . ./shot.par; grep -q 1500 $velocity' > find.sh; sleep 0.1";
+        echo 'ls copy >/dev/null; . ./shot.par; grep -q 1500 $velocity' > find.sh";
     sandbox.shell(files).finish().success();
     Play::on(sandbox, &format!("{NEVER} --rerun-children"), "told")
 }
 
-/// Writes a file until its time is clear of every child's.
 fn edit(play: &Play, name: &str) {
-    let (path, clear) = (play.sandbox.path(name), SystemTime::now() + Duration::from_millis(100));
-    eventually("a later time", || {
-        fs::write(&path, "3000").unwrap();
-        (path.metadata().unwrap().modified().unwrap() > clear).then_some(())
-    });
+    fs::write(play.sandbox.path(name), "3000").unwrap();
 }
 
 #[test]
@@ -77,8 +70,13 @@ fn so_must_one_that_a_child_has_read_by_a_pattern_a_script_or_a_long_command() {
 }
 
 #[test]
-fn but_not_if_it_has_only_passed_that_by_or_another_child_has_changed_it() {
-    for commands in ["sh find.sh\necho more >> model", "grep -q 1500 mod* && ls cop* >&2"] {
+fn or_that_another_child_has_changed() {
+    play_commands("sh find.sh\necho more >> model").assert_cannot_go_back("model has changed");
+}
+
+#[test]
+fn but_not_one_that_it_has_only_passed_by() {
+    for commands in ["sh find.sh", "grep -q 1500 mod* && ls cop* >&2"] {
         let play = play_commands(commands);
         edit(&play, "copy");
         assert_eq!(finish(play).success(), "1500\n");

@@ -15,7 +15,6 @@ use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::heap::malloc::HAS_CHILD_ALLOCATED;
 use crate::remote::descriptors;
-use crate::restart;
 use crate::trap::dispatch;
 use libc::{c_int, c_void};
 use lockclock::runtime;
@@ -25,7 +24,6 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{SendFlags, send};
 use serde::{Deserialize, Serialize};
-use std::ffi::CStr;
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -35,8 +33,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any encoded [`Request`].
 const REQUEST_BYTES: usize = 16;
-/// The most that follows a [`Request::Word`].
-const WORD_BYTES: usize = 4096;
 
 /// As long as a job waits before it reports any other deadlock.
 const LONGEST_SLEEP: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
@@ -51,10 +47,6 @@ enum Request {
     Page(usize),
     /// It is about to pass this descriptor on, which must be its parent's.
     Descriptor(c_int),
-    /// Followed by its working directory, and then by each argument of the program that it is about to run. Or by more of the last.
-    Word {
-        goes_on: bool,
-    },
     Exec,
     /// It has made a thread, which has not been started.
     Thread,
@@ -154,7 +146,7 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
         let mut page = Box::new([0; PAGE_SIZE]);
         (retry_on_intr(|| rustix::io::read(child, &mut *page)) == Ok(PAGE_SIZE)).then_some(page)
     };
-    let (mut may_spin, mut words) = (false, Vec::new());
+    let mut may_spin = false;
     while let Ok(length @ 1..) = await_request(child, process, may_spin, &mut message) {
         match postcard::from_bytes(&message[..length]).expect("the same library wrote it") {
             Request::Page(address) => {
@@ -163,21 +155,7 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
                 _ = retry_on_intr(|| send(child, &page, SendFlags::NOSIGNAL));
             }
             Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
-            Request::Word { goes_on } => {
-                let mut part = vec![0; WORD_BYTES];
-                let length =
-                    retry_on_intr(|| rustix::io::read(child, &mut part[..])).unwrap_or_else(|error| {
-                        stop(format_args!("started a child whose command cannot be read ({error})"))
-                    });
-                let start = if goes_on { words.pop().expect("it has begun") } else { Vec::new() };
-                words.push([&start[..], &part[..length]].concat());
-            }
-            Request::Exec => {
-                if let [directory, arguments @ ..] = &std::mem::take(&mut words)[..] {
-                    restart::files::before_command(directory, arguments.iter().map(Vec::as_slice));
-                }
-                tried_exec = true
-            }
+            Request::Exec => tried_exec = true,
             Request::Thread => may_spin = true,
             Request::Changed(address, may_dangle) => {
                 let pages = receive_page().zip(receive_page());
@@ -241,24 +219,6 @@ impl Child {
         let mut message = [0; REQUEST_BYTES];
         let message = postcard::to_slice(&request, &mut message).expect("there is room");
         _ = retry_on_intr(|| send(&self.parent, message, SendFlags::NOSIGNAL));
-    }
-
-    /// Nothing, if its directory has no name.
-    fn tell_of_command<'a>(&self, arguments: impl Iterator<Item = &'a CStr>) {
-        let tell = |word: &CStr| {
-            for (index, part) in word.to_bytes().chunks(WORD_BYTES).enumerate() {
-                self.tell(Request::Word { goes_on: index > 0 });
-                _ = retry_on_intr(|| send(&self.parent, part, SendFlags::NOSIGNAL));
-            }
-        };
-        // Its stack may be the program's, which is present once it has been touched.
-        let mut directory = std::hint::black_box([0_u8; libc::PATH_MAX as usize]);
-        let room = [directory.as_mut_ptr().expose_provenance(), directory.len()];
-        // SAFETY: that is the buffer's length.
-        if unsafe { SystemCall::new(libc::SYS_getcwd, room) }.make_raw().is_ok() {
-            tell(CStr::from_bytes_until_nul(&directory).expect("the kernel ends it"));
-            arguments.for_each(tell);
-        }
     }
 
     fn fetch(&self, address: usize) -> bool {
@@ -391,13 +351,9 @@ pub fn watch(call: SystemCall) -> Emulated {
         SYS_execve | SYS_execveat => {
             let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
             // SAFETY: the call's pointers are null or good. Measuring a string makes it present.
-            let texts = call.arguments[lists.clone()].iter().flat_map(|&list| unsafe { strings(list as _) });
+            let texts = call.arguments[lists].iter().flat_map(|&list| unsafe { strings(list as _) });
             texts.for_each(|text| _ = std::hint::black_box(text));
             child.send_changes();
-            if restart::is_active() {
-                // SAFETY: as above.
-                child.tell_of_command(unsafe { strings(call.arguments[lists.start] as _) });
-            }
             child.tell(Request::Exec);
         }
         SYS_exit | SYS_exit_group => child.send_changes(),

@@ -14,7 +14,6 @@ use crate::base::{layout, locales, signals, stack, stop, unlisted_children};
 use crate::remote::descriptors;
 use crate::remote::handover::lift;
 use crate::remote::mapped;
-use crate::restart::files;
 use crate::services::{mappings, output, random, settings};
 use crate::stdlib::spawn_texts::{self, PrivateActions, PrivateTexts, Texts, running_shell};
 use crate::synchronisation;
@@ -168,7 +167,7 @@ interposers! {
         let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
         let command = command.as_deref().map_or(null(), CStr::as_ptr);
         let run = move || real(command);
-        unlisted_children::counting(|| delivery::ignoring_interrupts(|| running_shell(command, run)))
+        unlisted_children::counting(|| delivery::ignoring_interrupts(|| running_shell(run)))
     };
     fn [posix_spawn](
         child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
@@ -362,8 +361,7 @@ unsafe fn spawn(
             let actions = actions.as_ref().map_or(null(), |it| from_ref(&it.head));
             let attributes = attributes.as_ref().map_or(null(), from_ref);
             let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
-            let start = || real(&mut started, path.as_ptr(), actions, attributes, arguments, environment);
-            (files::with_command(arguments, start), started)
+            (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
         });
         if status == 0 {
             child.as_mut().into_iter().for_each(|child| *child = started);

@@ -8,7 +8,7 @@
 //! What is done with each call is in [one table](system_calls).
 
 use super::checkpoint::rank;
-use super::{child, inheritance, masks, services, stubs};
+use super::{child, clones, inheritance, masks, services, stubs};
 use crate::atomics::{self, spinning};
 use crate::base::context::{in_program, is_child, is_deputy, is_rank};
 use crate::base::signal_set::Signals;
@@ -16,7 +16,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service, Support};
 use crate::base::{signals, single_thread, stop};
 use crate::libraries::loader;
-use crate::restart::{effects, files};
+use crate::restart::{effects, files, watched};
 use crate::services::{output, settings};
 use crate::stdlib::clocks;
 use crate::trap::dispatch::{self, SYS_USER_DISPATCH, is_watched, serve_watched, trapped_call};
@@ -73,9 +73,9 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
     match emulated {
         Some(result) => give(result, context),
         None => {
-            let spawning = in_program().then(|| inheritance::stub_for(call, site as u64)).flatten();
-            context.uc_mcontext.gregs[REG_RIP as usize] =
-                spawning.unwrap_or_else(|| stubs::find(site as u64)) as i64;
+            let has_sequel = in_program() && inheritance::before_clone(call) || watched::concerns(call);
+            let find = if has_sequel { clones::find } else { stubs::find };
+            context.uc_mcontext.gregs[REG_RIP as usize] = find(site as u64) as i64;
         }
     }
 }

@@ -21,18 +21,16 @@ use lockclock_sys::descriptor::FIRST_PRIVATE;
 use rustix::fs::{FileType, Mode, OFlags, fstat};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
 use serde::{Deserialize, Serialize};
-use std::arch::naked_asm;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
 use std::ptr::null_mut;
 use std::sync::Arc;
+use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicPtr, AtomicU64};
 
 const DEV_NULL: libc::dev_t = libc::makedev(1, 3);
 
-/// During a `clone`: what the child is to have, and where both are to go on.
+/// During a `clone`: what the child is to have.
 static BEQUEATHED: AtomicPtr<Inheritance> = AtomicPtr::new(null_mut());
-static SITE: AtomicU64 = AtomicU64::new(0);
 
 /// What a child is to have under one of another thread's numbers.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -193,48 +191,27 @@ impl Inheritance {
     }
 }
 
-/// Where a `clone` for which its caller stands still is to be made, if a plain stub will not do. It goes back to `site`.
-pub fn stub_for(call: SystemCall, site: u64) -> Option<usize> {
-    call.clone_flags().filter(|flags| flags & libc::CLONE_VFORK != 0 && flags & libc::CLONE_FILES == 0)?;
-    let inheritance = Inheritance::prepare()?;
+/// For a `clone` for which its caller stands still. Tells whether there is an inheritance, so that it must be followed by [`after_clone`].
+pub fn before_clone(call: SystemCall) -> bool {
+    let stands_still = |flags| flags & libc::CLONE_VFORK != 0 && flags & libc::CLONE_FILES == 0;
+    let Some(inheritance) = call.clone_flags().is_some_and(stands_still).then(Inheritance::prepare).flatten()
+    else {
+        return false;
+    };
     BEQUEATHED.store(runtime::privately(|| Box::into_raw(Box::new(inheritance))), Relaxed);
-    SITE.store(site, Relaxed);
-    Some((stub as *const ()).addr())
+    true
 }
 
-extern "C" fn after_clone(result: isize) {
-    let inheritance = BEQUEATHED.load(Relaxed);
+/// For both the parent and the child.
+pub fn after_clone(is_child: bool) {
+    let Some(mut inheritance) = std::ptr::NonNull::new(BEQUEATHED.load(Relaxed)) else { return };
     // SAFETY: it was boxed for this call, and the parent goes on only when the child has done with it.
     unsafe {
-        if result == 0 {
-            (*inheritance).take_up();
+        if is_child {
+            inheritance.as_ref().take_up();
         } else {
-            runtime::privately(|| drop(Box::from_raw(inheritance)));
+            BEQUEATHED.store(null_mut(), Relaxed);
+            runtime::privately(|| drop(Box::from_raw(inheritance.as_mut())));
         }
     }
-}
-
-/// Keeps the stack's red zone, and the general registers that a system call keeps.
-#[unsafe(naked)]
-unsafe extern "C" fn stub() {
-    naked_asm!(
-        "syscall",
-        "lea rsp, [rsp - 128]",
-        "push qword ptr [rip + {site}]",
-        ".irp register, rax, rdi, rsi, rdx, r8, r9, r10, rbp",
-        "push \\register",
-        ".endr",
-        "mov rbp, rsp",
-        "and rsp, -16",
-        "mov rdi, rax",
-        "call {after}",
-        "mov rsp, rbp",
-        ".irp register, rbp, r10, r9, r8, rdx, rsi, rdi, rax, rcx",
-        "pop \\register",
-        ".endr",
-        "lea rsp, [rsp + 128]",
-        "jmp rcx",
-        site = sym SITE,
-        after = sym after_clone,
-    )
 }

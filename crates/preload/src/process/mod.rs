@@ -4,6 +4,7 @@
 pub mod checkpoint;
 pub mod child;
 pub mod children;
+mod clones;
 pub mod deputy;
 pub mod ending;
 pub mod exit;

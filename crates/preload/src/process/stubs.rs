@@ -15,11 +15,16 @@ static ROUTES: [AtomicU64; STUBS] = [const { AtomicU64::new(0) }; STUBS];
 
 /// The stub for the call that is made by the instruction that ends at `site`.
 pub fn find(site: u64) -> usize {
+    (stubs as *const ()).addr() + STUB_BYTES * claim(&ROUTES, site)
+}
+
+/// The index of the route that leads back to `site`. It takes a free one if none does.
+pub fn claim(routes: &[AtomicU64], site: u64) -> usize {
     let first = site as usize;
-    let index = (first..first + STUBS).map(|probe| probe % STUBS).find(|&index| {
-        ROUTES[index].compare_exchange(0, site, Relaxed, Relaxed).unwrap_or_else(|taken| taken ^ site) == 0
+    let index = (first..first + routes.len()).map(|probe| probe % routes.len()).find(|&index| {
+        routes[index].compare_exchange(0, site, Relaxed, Relaxed).unwrap_or_else(|taken| taken ^ site) == 0
     });
-    (stubs as *const ()).addr() + STUB_BYTES * index.expect("system calls are made from too many places")
+    index.expect("system calls are made from too many places")
 }
 
 /// Uses only `rcx` and `r11`, which a system call destroys anyway.

@@ -271,6 +271,10 @@ pub fn note_call(number: i64, stack_pointer: usize) {
     }
 }
 
+pub(super) fn is_confined() -> bool {
+    IS_CONFINED.get()
+}
+
 /// What the process has done that stands in the way of a checkpoint.
 pub fn obstacle() -> Option<&'static str> {
     if IS_CONFINED.get() {

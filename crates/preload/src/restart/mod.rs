@@ -16,6 +16,7 @@ mod reaping;
 mod senders;
 pub mod termination;
 pub mod untouched;
+pub mod watched;
 
 use crate::base::context::Flag;
 use crate::base::system_call::borrow;

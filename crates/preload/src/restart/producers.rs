@@ -91,5 +91,5 @@ fn suspicion_of_socket(file: RawFd) -> Option<Suspicion> {
     let has_name = |end: &SocketAddrAny| end.addr_len() as usize > size_of::<AddressFamily>();
     let is_others = getsockname(borrow(file)).is_ok_and(|it| has_name(&it))
         || getpeername(borrow(file)).is_ok_and(|it| it.as_ref().is_some_and(has_name));
-    is_others.then_some(Suspicion::Closed)
+    is_others.then_some(Suspicion::Ended)
 }

@@ -3,7 +3,7 @@
 use super::termination;
 use crate::base::system_call::SystemCall;
 use libc::{c_int, pid_t, siginfo_t};
-use lockclock_sys::warden::{Change, FromWorker, Suspicion, since_boot};
+use lockclock_sys::warden::{FromWorker, since_boot};
 use rustix::io::Errno;
 
 /// Room for what either call tells, and which numbers of a `siginfo_t` are the child's id and status.
@@ -16,10 +16,10 @@ pub fn concerns(call: SystemCall) -> bool {
     [libc::SYS_wait4, libc::SYS_waitid].contains(&call.number)
 }
 
-/// Makes a wait for a child, whose pointers must be private. It has the warden told of the child's failure, and if it was the last.
+/// Makes a wait for a child, whose pointers must be private. It has the warden told of the child's end.
 pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno> {
     let is_wait4 = call.number == libc::SYS_wait4;
-    let exposure = if termination::adjourns() { peek(call)?.map(termination::note_ending) } else { None };
+    let could_answer = if termination::adjourns() { peek(call)?.map(termination::note_ending) } else { None };
     // Where the call's pointer to the outcome is, and which number of that is the status.
     let (index, status) = if is_wait4 { (1, 0) } else { (2, STATUS) };
     let mut own: Outcome = [0; _];
@@ -32,20 +32,13 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
     let told = |place| unsafe { (call.arguments[index] as *const c_int).add(place).read_unaligned() };
     if if is_wait4 { result > 0 } else { told(CHILD) > 0 } {
         let is_last = !lockclock_sys::ancestry::has_children();
-        let exposure = exposure.unwrap_or(Some(Suspicion::Slight));
-        if let Some(suspicion) = termination::note_end(told(status), exposure, is_last) {
-            // Whoever has killed it may have signalled the job's command too, and no other process.
-            let suspicion = if told(status) == libc::SIGTERM { Suspicion::Ended } else { suspicion };
+        if let Some(suspicion) = termination::note_end(told(status), could_answer.unwrap_or(true), is_last) {
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
         if is_last {
-            lockclock::runtime::privately(|| {
-                for (file, offset) in super::untouched::take_back() {
-                    tell(&FromWorker::Change(Change::InheritedOffset(file, Some(offset))));
-                }
-            });
-            tell(&FromWorker::Change(Change::Reaped));
+            lockclock::runtime::privately(super::untouched::take_back);
         }
+        tell(&FromWorker::Reaped);
     }
     Ok(result)
 }

@@ -178,29 +178,25 @@ pub(super) fn adjourns() -> bool {
 }
 
 /// To be called for a child that has ended, before it is reaped, since `/proc` knows its handlers until then. Tells whether
-/// it could have turned the signal into an ordinary status: by a handler, or else by `sigwait` or by a child of its own.
-pub(super) fn note_ending(child: c_int) -> Option<Suspicion> {
+/// it could have turned the signal into an ordinary status: by a handler, by `sigwait` or by a child of its own.
+pub(super) fn note_ending(child: c_int) -> bool {
     senders::note_reaping(child);
     let has_signal = |mask: u64| mask >> (SIGTERM - 1) & 1 == 1;
-    match status_of(child, [BLOCKED_FIELD, CAUGHT_FIELD, CHILDRENS_FAULTS_FIELD]) {
-        Some([_, caught, _]) if has_signal(caught) => Some(Suspicion::Strong),
-        Some([blocked, _, 0]) if !has_signal(blocked) => None,
-        _ => Some(Suspicion::Slight),
-    }
+    let status = status_of(child, [BLOCKED_FIELD, CAUGHT_FIELD, CHILDRENS_FAULTS_FIELD]);
+    status.is_none_or(|[blocked, caught, childrens_faults]| {
+        has_signal(blocked | caught) || childrens_faults > 0
+    })
 }
 
 /// Takes a child's status, as `wait4` or `waitid` gives it, and what [`note_ending`] has told. Gives what the warden must hear.
-pub(super) fn note_end(status: c_int, exposure: Option<Suspicion>, is_last: bool) -> Option<Suspicion> {
-    let is_of_signal = HAS_SIGNALLED_CHILD.get() || Suspicion::of_status(status) == Suspicion::Strong;
+pub(super) fn note_end(status: c_int, could_answer: bool, is_last: bool) -> Option<Suspicion> {
+    // A shell passes on its own child's death as a status.
+    let is_death = [SIGTERM, 128 + SIGTERM, (128 + SIGTERM) << 8].contains(&status);
+    let is_of_signal = is_death || status != 0 && HAS_SIGNALLED_CHILD.get();
     if is_last {
         HAS_SIGNALLED_CHILD.set(false);
     }
-    match exposure {
-        _ if !ADJOURNS.get() => None,
-        // Its handler may have ended it early, as if it had done its work.
-        Some(Suspicion::Strong) if status == 0 => Some(Suspicion::Brief),
-        _ if status == 0 => None,
-        _ if is_of_signal => Some(Suspicion::Strong),
-        _ => exposure,
-    }
+    // Whoever has killed it may have signalled the job's command too, and no other process.
+    let suspicion = if status == SIGTERM { Suspicion::Ended } else { Suspicion::Strong };
+    (ADJOURNS.get() && (could_answer || is_of_signal)).then_some(suspicion)
 }

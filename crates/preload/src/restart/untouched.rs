@@ -101,17 +101,14 @@ pub fn lend() {
     });
 }
 
-/// To be called when a child has ended, and before a checkpoint. Gives those that have moved meanwhile, which may be its doing, with
-/// their earlier offsets.
-pub fn take_back() -> Vec<(RawFd, u64)> {
+/// To be called when a child has ended, and before a checkpoint. Those that have moved meanwhile are doubtful from now on.
+pub fn take_back() {
     let has_children = has_children();
     with_files(|files| {
         let has_moved = |&number: &RawFd, it: &mut Untouched| {
             it.lent_at.is_some_and(|offset| tell(borrow(number)) != Ok(offset))
         };
-        let moved = Vec::from_iter(files.extract_if(.., has_moved));
-        doubtful().extend(moved.iter().map(|(number, it)| (*number, it.identity)));
+        doubtful().extend(files.extract_if(.., has_moved).map(|(number, it)| (number, it.identity)));
         files.values_mut().for_each(|it| it.lent_at = it.lent_at.filter(|_| has_children));
-        moved.into_iter().filter_map(|(number, it)| Some((number, it.lent_at?))).collect()
     })
 }

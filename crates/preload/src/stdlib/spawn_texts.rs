@@ -13,18 +13,7 @@ use std::path::Path;
 use std::ptr::null;
 
 /// Runs a function of libc's that spawns a shell, with nothing for that child to read in shared memory.
-///
-/// # Safety
-/// The command must be null or a C string.
-pub unsafe fn running_shell<R>(command: *const c_char, run: impl FnOnce() -> R) -> R {
-    // SAFETY: it is a list of strings, and its copy is private.
-    unsafe {
-        let command = PrivateTexts::of([command, null()].as_ptr());
-        files::with_command(command.pointers.as_ptr(), || with_private_variables(run))
-    }
-}
-
-fn with_private_variables<R>(run: impl FnOnce() -> R) -> R {
+pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
     if !in_program() {
         return run();
     }

@@ -108,7 +108,7 @@ interposers! {
         // It may lie on another thread's stack, which is shared only from its first use.
         std::hint::black_box(command.as_ref().copied());
         unlisted_children::add();
-        let stream = with_private(command, |command| streams::opening(|| running_shell(command, || real(command, mode))));
+        let stream = with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
         if stream.is_null() {
             unlisted_children::remove();
         }

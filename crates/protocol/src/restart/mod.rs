@@ -66,3 +66,4 @@ pub use undo::{
     Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Reading, Record, Seen, Traits,
     UndoLog, Version, Was, Wing,
 };
+pub use undo::{ChildsDeed, Trace};

@@ -292,7 +292,7 @@ impl Past {
                 Record::Contending(Stake::Refused(name))
                     if self.taken.contains(name) || self.claims.contains(name) => {}
                 Record::Contending(Stake::Removed(name)) if self.claims.remove(name) => {}
-                Record::Contending(_) | Record::Spawned(..) => return self.subjects.clear(),
+                Record::Contending(_) | Record::Spawned => return self.subjects.clear(),
                 _ if self.is_overdue => {}
                 Record::Looked(look) => self.repeat(&look.place, look.question, look.times as usize),
                 Record::Polled(place, question) => self.repeat(place, *question, usize::MAX),
@@ -451,7 +451,7 @@ mod tests {
     fn the_past_ends_before_the_job_contends_with_others_or_starts_a_child() {
         let stakes = [Stake::Lasting, Stake::Refused("claim".into()), Stake::Removed("token".into())]
             .map(Record::Contending);
-        for record in stakes.into_iter().chain([Record::Spawned((0, 1), SystemTime::UNIX_EPOCH)]) {
+        for record in stakes.into_iter().chain([Record::Spawned]) {
             let mut job = Job::default();
             ["a", "b"].into_iter().for_each(|name| job.sees(name, 1));
             job.goes_back();

@@ -305,7 +305,7 @@ impl State {
                 }
                 for record in &records {
                     self.run.has_many_readings |= matches!(record, Record::ManyReadings);
-                    if matches!(record, Record::Irreversible(_)) {
+                    if matches!(record, Record::Irreversible(_) | Record::Exposed) {
                         self.run.exposed_in = self.run.exposed_in.max(Some(interval));
                     }
                     if let &Record::Uncopied(_, birth, length) = record.unwrapped() {

@@ -146,9 +146,26 @@ pub struct Reading {
     pub seen: Seen,
 }
 
-impl Reading {
-    /// The reader of a file to which a child's command has only led, as by a pattern or a script.
-    pub const SOME_CHILD: WorkerId = WorkerId(!0);
+/// What a child does to a name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChildsDeed {
+    /// It is about to make, empty or remove what is there, so that none of that remains.
+    Replaces,
+    /// It is about to open that for writing.
+    Alters,
+    /// Every child that had done either has ended, and this is there. Or the program is about to remove just what they have left.
+    Leaves(Trace),
+}
+
+/// As much of what lies under a name as tells whether it is still as a child has left it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trace {
+    /// The name is free.
+    Nothing,
+    /// A directory.
+    Directory,
+    /// Anything else, with its length and when it was last modified.
+    File(u64, SystemTime),
 }
 
 /// A call that takes a name or frees one, and that fails if another program does so first.
@@ -296,19 +313,18 @@ pub enum Record {
     Contending(super::Stake),
     /// The program has failed by itself. Its user may mend what it has looked at, and resume it.
     Failed,
-    /// The job had found something under this name, and nothing was there when a child had ended.
-    Gone(OsString),
     /// One machine has recorded so many readings and links that a checkpoint is due.
     ManyReadings,
     /// It has reached its limit, which is this, and has left some out.
     TooManyReadings(usize),
     /// It would follow this symbolic link again, which said that.
     Link(Place, OsString, Seen),
-    /// The program has started a child that may be run again, and that may write to its files unseen. Its parent is
-    /// given by its machine's disks and its process id.
-    Spawned((u64, u32), SystemTime),
-    /// None of that parent's children, or of theirs, was running at this time.
-    Reaped((u64, u32), SystemTime),
+    /// The program has started a child that may be run again.
+    Spawned,
+    /// What such a child does to this name. That is not undone.
+    Childs(OsString, ChildsDeed),
+    /// It may change what the job has read or written, which would stop going back. So a checkpoint is due.
+    Exposed,
     /// A worker may have this lock, and keeps it if its machine is frozen or cut off.
     Locked(Lock),
     /// It does not have it any more.
@@ -445,9 +461,7 @@ impl Record {
             Self::Guarding(..) | Self::Guarded(..) | Self::Unguarded(_) | Self::Taking { .. } => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
-            Self::Spawned(..) | Self::Reaped(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => {
-                None
-            }
+            Self::Spawned | Self::Childs(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => None,
             Self::Link(..) | Self::Offset(..) | Self::Code(..) | Self::Irreversible(_) => None,
             Self::Renumbered(_)
             | Self::Undoing
@@ -465,7 +479,7 @@ impl Record {
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
-            Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Gone(_) => None,
+            Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Exposed => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,
         }
     }

@@ -1,6 +1,6 @@
 #include "gate.h"
 
-int main(void) {
-    if (rename("stack.part", "stack") || system("echo trailer >> stack")) return 3;
+int main(int argc, char **argv) {
+    if (rename("stack.part", "stack") || system(argv[1])) return 3;
     gate("one");
 }

@@ -27,6 +27,7 @@ use std::time::Duration;
 pub const SEND_COMMAND: &str = "send-rest";
 pub const SHOW_COMMAND: &str = "show-rest";
 pub const HOLD_COMMAND: &str = "hold-input";
+pub const ANSWER_COMMAND: &str = "answer-calls";
 const PIECE_BYTES: usize = 64 << 10;
 const SPOOL_POLL: Duration = Duration::from_secs(1);
 
@@ -174,6 +175,27 @@ pub fn leave_to_hold(pipe: &PipeReader) -> io::Result<()> {
 /// Waits until nobody can read the pipe whose writing end is descriptor 0.
 pub fn hold() -> anyhow::Result<u8> {
     rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&io::stdin(), PollFlags::empty())], None))?;
+    Ok(0)
+}
+
+/// Leaves a process that will [`answer`] the calls of children that have been watched.
+pub fn leave_to_answer(listener: BorrowedFd) {
+    let mut command = own_command(ANSWER_COMMAND);
+    command.stdout(Stdio::null()).stderr(Stdio::null());
+    if let Err(error) = listener.try_clone_to_owned().and_then(|it| command.stdin(it).spawn()) {
+        say(format_args!("the program's children will not be able to open files any more: {error}"));
+    }
+}
+
+/// Lets every call proceed that comes to the listener which is descriptor 0. It outlives any signal that those children may.
+pub fn answer() -> anyhow::Result<u8> {
+    // SAFETY: all ones is a valid set, and nothing here uses the descriptors that the job's command was given.
+    unsafe {
+        let all: libc::sigset_t = std::mem::transmute([u8::MAX; size_of::<libc::sigset_t>()]);
+        libc::sigprocmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+        lockclock_sys::descriptor::passed_on().for_each(|it| rustix::io::close(it.as_raw_fd()));
+    }
+    lockclock_sys::watcher::Listener::new(io::stdin().as_fd().try_clone_to_owned()?).let_all_proceed();
     Ok(0)
 }
 

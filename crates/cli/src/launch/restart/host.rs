@@ -398,9 +398,9 @@ impl Machine {
         }
         let changed = BTreeSet::from_iter(changed.iter().map(Place::path));
         for aside in folders {
-            if aside.settle(&|path| changed.contains(path), is_end) && is_end {
+            if aside.settle(&|path| changed.contains(path)) && is_end {
                 say(format_args!(
-                    "{} has files that going back moved out of the way; unless another program made them, remove it",
+                    "{} has what children had written before going back, and have not written again; remove it if that is of no use",
                     aside.path().display()
                 ));
             }
@@ -543,7 +543,7 @@ impl Host for Machine {
         report.copies = files::copies(&duty);
         if !was_there && aside.path().exists() {
             say(format_args!(
-                "what children may have written in the program's new directories is kept in {} until the job ends",
+                "what children have written in the program's new directories is kept in {} until they have written it again",
                 aside.path().display()
             ));
         }
@@ -722,12 +722,8 @@ impl Host for Machine {
         if durable {
             let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
             files::written::add_versions(&mut report.files, &heritage.manifest.files);
-            let children = term.with(|state| state.run.workers.children.clone())?;
-            let children = &mut children.lock().expect("a panic aborts");
             report.premises =
-                files::premises::gather(term, &term.warden.setting, &heritage, children, |place| {
-                    is_own(&place)
-                });
+                files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
         }
         Ok(())
     }

@@ -11,6 +11,7 @@
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `beginnings` | what a worker that starts or comes back is given of its earlier runs |
 //! | `offsets`, `extended` | where the program leaves the files that its command was given |
+//! | `watcher` | what the program's children do to files, and with a process id that it has lost |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
@@ -49,6 +50,7 @@ mod streams;
 mod user_signals;
 mod vdso;
 pub mod warden;
+mod watcher;
 mod workers;
 mod writes;
 

@@ -18,14 +18,11 @@ use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
-/// Whether going back has put this command's offsets back by the log alone. A child moves them unseen, and another command's
-/// know nothing of the checkpoint.
+/// Whether going back has put this command's offsets back by the log alone. Another command's know nothing of the checkpoint.
 pub fn are_logged(term: &Term) -> Result<bool, Over> {
     // The log does not say whose command's an offset is.
     let has_own_command = term.warden.streams == Streams::Own;
-    let casts_doubt = |it: &Record| {
-        matches!(it, Record::Spawned(..)) || has_own_command && matches!(it, Record::Offset(..))
-    };
+    let casts_doubt = |it: &Record| has_own_command && matches!(it, Record::Offset(..));
     term.with(|state| {
         state
             .logic

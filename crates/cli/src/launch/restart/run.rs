@@ -1,8 +1,7 @@
 //! What a warden knows of its machine's processes and connections in one incarnation. The next begins with none of it.
 
 use super::boards::Boards;
-use super::files::arguments::ChildrensWork;
-use super::files::{Recorder, Watch};
+use super::files::Recorder;
 use super::lineage::Lineage;
 use crate::launch::event::Event;
 use crate::launch::nodes::spool::Spool;
@@ -10,6 +9,7 @@ use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Past, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden::{self, Preparation, Standing, Suspicion, ToWorker, encode};
+use lockclock_sys::watcher::{Call, Listener};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::PipeReader;
@@ -36,9 +36,6 @@ pub struct Run {
 /// How much sooner than a warden another process may get a SIGTERM that is for them all.
 pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 
-/// The same, where all that speaks against an end is its time. One loop signals all processes of a machine.
-const BRIEF_TIME: Duration = Duration::from_millis(250);
-
 /// When the program has last seen each kind of end, of a child, a pipe or a socket, since boot.
 #[derive(Clone, Default)]
 pub struct ChildFailures {
@@ -63,13 +60,9 @@ impl ChildFailures {
     }
 
     /// The time until which a SIGTERM may be the cause of one: a SIGTERM `on_this_machine`, or else to the command alone.
-    pub fn doubtful_until(&self, on_this_machine: bool, can_go_back: bool) -> Duration {
-        let end = |(suspicion, &time): (&Suspicion, &Duration)| match suspicion {
-            Suspicion::Slight | Suspicion::Brief | Suspicion::Strong if !on_this_machine => None,
-            Suspicion::Strong | Suspicion::Ended => Some(time + SIGNALLING_TIME),
-            _ if can_go_back => Some(time + SIGNALLING_TIME),
-            Suspicion::Brief | Suspicion::Closed => Some(time + BRIEF_TIME),
-            Suspicion::Slight => None,
+    pub fn doubtful_until(&self, on_this_machine: bool) -> Duration {
+        let end = |(&suspicion, &time): (&Suspicion, &Duration)| {
+            (on_this_machine || suspicion == Suspicion::Ended).then_some(time + SIGNALLING_TIME)
         };
         let unseen =
             (on_this_machine && !self.heedless.is_empty()).then(|| warden::since_boot() + SIGNALLING_TIME);
@@ -131,10 +124,20 @@ pub struct WorkerState {
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
     pub past: Past,
-    pub watch: Arc<Mutex<Watch>>,
     pub lineage: Lineage,
     pub followed: Followed,
-    pub children: Arc<Mutex<ChildrensWork>>,
+    /// The name of the socket at which children that are to be watched hand themselves over.
+    pub childrens_door: String,
+}
+
+/// A child that is watched, with all its descendants.
+pub struct Family {
+    /// The child's process id.
+    pub child: u32,
+    pub listener: Listener,
+    /// The calls that have been taken after their incarnation was over. None once another process has the listener.
+    /// It is locked from the taking of a call to its answer.
+    pub held: Mutex<Option<Vec<Call>>>,
 }
 
 /// The inherited files in which `main` goes on here.

@@ -55,6 +55,8 @@ pub struct State {
     pub run: Run,
     /// What the program has left running here. It is spared only if that end of the program's stands.
     pub leftovers: Option<Leftovers>,
+    /// The children that are watched. They may outlive their incarnation, as those do.
+    pub families: Vec<Arc<super::run::Family>>,
     /// The job is over, and the warden is about to leave those running.
     pub spares_leftovers: bool,
     /// The stashes that its last commit has made void.
@@ -84,16 +86,10 @@ impl State {
         self.signalled.or(self.asked_to_stop).is_some()
     }
 
-    fn can_go_back(&self) -> bool {
-        self.logic.heritage.iter().all(|it| it.undo.irreversible().is_none())
-    }
-
     /// Fails if the checkpoint that is being taken has an end which that signal may have caused.
     pub fn check_sigterm(&self) -> Result<(), Failure> {
         let is_cause = |time: Option<Duration>, on_this_machine| {
-            time.is_some_and(|it| {
-                it < self.run.saved_failures.doubtful_until(on_this_machine, self.can_go_back())
-            })
+            time.is_some_and(|it| it < self.run.saved_failures.doubtful_until(on_this_machine))
         };
         if is_cause(self.signalled, true) || is_cause(self.asked_to_stop, false) {
             return Err(Failure::Obstacle(format!("the program {}", restart::HAS_SEEN_SIGTERM)));
@@ -126,6 +122,7 @@ impl Warden {
             run: Run::default(),
             last_offsets: None,
             leftovers: None,
+            families: Vec::new(),
             spares_leftovers: false,
             void_stashes: BTreeSet::new(),
             signalled: None,
@@ -468,7 +465,7 @@ impl Driver for Term {
         if self.warden.folder.is_none() {
             return Ok(());
         }
-        let end = self.with(|state| state.run.saved_failures.doubtful_until(true, state.can_go_back()))?;
+        let end = self.with(|state| state.run.saved_failures.doubtful_until(true))?;
         let verdict = self.wait_for(end.saturating_sub(lockclock_sys::warden::since_boot()), |state| {
             if state.logic.run.ending.is_some() && end > lockclock_sys::warden::since_boot() {
                 return Some(Err(Failure::Obstacle(restart::HAS_ENDED.into())));

@@ -143,6 +143,9 @@ pub fn run(
         state.spares_leftovers = state.leftovers.is_some();
         state.leftovers.take()
     });
+    if leftovers.is_some() {
+        super::watcher::hand_over(&warden);
+    }
     Ok((Outcome { ending, picture, has_left }, leftovers))
 }
 

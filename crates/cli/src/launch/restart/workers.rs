@@ -1,8 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
-use super::files::arguments::ChildrensWork;
-use super::files::reach::Command;
-use super::files::{Recorder, claims, inodes, looks, own, resolve, sections};
+use super::files::{Recorder, claims, inodes, looks, resolve, sections};
 use super::lineage::bears_mark;
 use super::logging::record;
 use super::network::ACCEPT_GAP;
@@ -10,12 +8,12 @@ use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
-use super::{beginnings, inquiries, offsets};
+use super::{beginnings, inquiries, offsets, watcher};
 use crate::threads;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
-use lockclock_sys::descendants::{children, children_of};
+use lockclock_sys::descendants::children_of;
 use lockclock_sys::warden::{self, Change, FromWorker, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
@@ -26,7 +24,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// How often the children of a worker that ignores their ends are looked for.
 const CHILDREN_POLL: Duration = Duration::from_millis(100);
@@ -42,12 +40,19 @@ const LISTING_REST: u32 = 100;
 pub struct Door {
     pub name: String,
     listener: UnixListener,
+    for_children: UnixListener,
 }
 
 impl Door {
     pub fn open(term: &Term) -> io::Result<Self> {
         let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+        let childrens = format!("{name}/children");
+        let for_children = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&childrens)?)?;
+        term.with(|state| state.run.workers.childrens_door = childrens)
+            .map_err(|Over| io::ErrorKind::Interrupted)?;
+        let (watching, door) = (term.clone(), for_children.try_clone()?);
+        threads::spawn(move || watcher::admit(&watching, &door));
         let (term, accepting) = (term.clone(), listener.try_clone()?);
         for chore in [hash_inputs, watch_locks, watch_listings, super::user_signals::pass_on] {
             let term = term.clone();
@@ -67,13 +72,15 @@ impl Door {
                 }
             }
         });
-        Ok(Self { name, listener })
+        Ok(Self { name, listener, for_children })
     }
 }
 
 impl Drop for Door {
     fn drop(&mut self) {
-        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
+        for listener in [&self.listener, &self.for_children] {
+            let _ = rustix::net::shutdown(listener, rustix::net::Shutdown::Both);
+        }
     }
 }
 
@@ -157,28 +164,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 recorder.lock().expect("a panic aborts").note_outcome(pid, thread, outcome);
                 settle_looks()?
             }
-            FromWorker::Change(Change::Reaped) if has_orphans(term)? => grant()?,
             FromWorker::Change(change) => {
-                if let Change::InheritedOffset(file, _) = change {
+                if let Change::InheritedOffset(file) = change {
                     offsets::note_use(term, id, pid, file)?;
                     super::extended::note_use(term, pid, file);
-                }
-                if matches!(change, Change::Spawn | Change::Reaped) && term.warden.folder.is_some() {
-                    let children = term.with(|state| state.run.workers.children.clone())?;
-                    let note = if matches!(change, Change::Spawn) {
-                        ChildrensWork::begin
-                    } else {
-                        ChildrensWork::end
-                    };
-                    note(&mut children.lock().expect("a panic aborts"), pid, &term.warden.setting);
-                }
-                if matches!(change, Change::Spawn | Change::Reaped) && term.incarnation.number > 0 {
-                    let watch = term.with(|state| state.run.workers.watch.clone())?;
-                    watch.lock().expect("a panic aborts").renew(term.incarnation.origin);
-                }
-                if matches!(change, Change::Reaped) && recorder.lock().expect("a panic aborts").has_spawned()
-                {
-                    note_reaping(term, pid)?;
                 }
                 let is_settled = record(term, |recorder| recorder.prepare(id, pid, change))?;
                 grant()?;
@@ -269,16 +258,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let before = term.with(|state| state.logic.heritage.as_ref()?.undo.drawn_before(now))?;
                 warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
-            FromWorker::Command(directory, arguments) => {
-                let command = Command::new(pid, directory, arguments);
-                recorder.lock().expect("a panic aborts").note_command(pid, &command);
-                if term.warden.folder.is_some() {
-                    let children = term.with(|state| state.run.workers.children.clone())?;
-                    children.lock().expect("a panic aborts").note_command(pid, command);
-                }
-                grant()?;
-                settle_looks()?
+            FromWorker::AskWatch(former) => {
+                let plan = watcher::plan(term, pid, former)?;
+                warden::send(socket, &encode(&ToWorker::Watch(plan))).map_err(|_| Over)?
             }
+            FromWorker::Reaped => watcher::note_ends(term).and_then(|()| grant())?,
             FromWorker::Spawning(thread) => {
                 term.with(|state| state.run.workers.lineage.clone())?.follow(thread);
                 grant()?
@@ -428,17 +412,6 @@ fn while_unmade(
     Ok((is_settled, lease))
 }
 
-/// Logs that the children of this worker have ended, and what they may have removed.
-fn note_reaping(term: &Term, pid: u32) -> Result<(), Over> {
-    let (parent, end) = ((term.me().disks, pid), SystemTime::now());
-    record(term, |recorder| [recorder.settle(), vec![Record::Spawned(parent, end)]].concat())?;
-    let reach =
-        term.with(|state| state.logic.heritage.as_ref().map(|it| own::within_reach(&it.undo, parent)))?;
-    let Some((names, Some(start))) = reach else { return Ok(()) };
-    let gone = own::gone(names, start);
-    record(term, |_| [gone, vec![Record::Reaped(parent, end)]].concat()).map(drop)
-}
-
 /// Logs that a rank goes on by itself in an inherited file. The job stops if another that had the same offset has done so.
 fn note_parted(term: &Term, rank: WorkerId, file: (String, i32)) -> Result<(), Over> {
     record(term, |_| vec![Record::Parted(rank, file.clone())])?;
@@ -543,14 +516,6 @@ fn watch_children(term: &Term, worker: Pid, lives: impl Fn() -> bool) -> Result<
         thread::sleep(CHILDREN_POLL);
     }
     note(false)
-}
-
-/// Whether a node has adopted a process whose parent has ended.
-fn has_orphans(term: &Term) -> Result<bool, Over> {
-    let processes = Vec::from_iter(children().into_iter().flat_map(children_of));
-    term.with(|state| {
-        processes.iter().any(|it| !state.run.nodes.workers.contains_key(&(it.as_raw_pid() as u32)))
-    })
 }
 
 /// Whether a `mkdir` of this name is the one that makes again a directory which going back has spared.

@@ -25,7 +25,7 @@ pub(super) fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
     moved_by(call).filter_map(|file| {
         Some(match inherited::kind_of_extra(file)? {
             FileType::RegularFile if untouched::has_all_of(file) => return None,
-            FileType::RegularFile => Change::InheritedOffset(file, None),
+            FileType::RegularFile => Change::InheritedOffset(file),
             _ => Change::Irreversible("used a pipe or socket that it inherited".into()),
         })
     })

@@ -24,7 +24,7 @@ pub use writes::{storing, write_own};
 use super::{
     close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
-use crate::base::context::{is_child, is_deputy, is_rank};
+use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::signalfd;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
@@ -47,11 +47,6 @@ static ATTEMPTS: AtomicU64 = AtomicU64::new(0);
 
 /// The threads that are reading standard input.
 static READERS: AtomicU64 = AtomicU64::new(0);
-
-thread_local! {
-    /// The arguments of the child that this thread is about to start, if they are known.
-    static COMMAND: Cell<*const *const c_char> = const { Cell::new(std::ptr::null()) };
-}
 
 impl SystemCall {
     /// Makes it, from where it is not trapped.
@@ -315,16 +310,10 @@ pub fn after_stores(file: RawFd) -> Result<(), Errno> {
 }
 
 /// To be told before the program makes a change that is no such call.
-pub fn before(change: Change) {
+pub fn before(mut change: Change) {
     if is_active() {
         if matches!(change, Change::Spawn) {
-            // SAFETY: `with_command` has yet to return.
-            let command = unsafe { COMMAND.take().as_ref().map(|it| crate::base::program::strings(it)) };
-            if let Some(arguments) = command {
-                before_command(b".", arguments.map(std::ffi::CStr::to_bytes));
-            } else if is_rank() {
-                before_command(b".", std::iter::empty());
-            }
+            change = runtime::privately(|| super::watched::prepare(line::query));
             effects::note_spawning();
             runtime::privately(super::untouched::lend);
             if termination::adjourns() {
@@ -337,27 +326,6 @@ pub fn before(change: Change) {
         runtime::privately(|| announce(change));
         hold_lease();
     }
-}
-
-/// To be told of a child's arguments, which must be private, and of the directory in which it is to run.
-pub fn before_command<'a>(directory: &'a [u8], arguments: impl Iterator<Item = &'a [u8]>) {
-    let text = |bytes| std::ffi::OsStr::from_bytes(bytes).to_owned();
-    if is_active() {
-        let tell = || tell_warden(&FromWorker::Command(text(directory), arguments.map(text).collect()));
-        runtime::on_private_stack(|| runtime::privately(tell));
-    }
-}
-
-/// Runs a function of libc's that starts a child. The warden hears of its arguments just before its [`Change::Spawn`], and so never
-/// from a process that a rank has forked.
-///
-/// # Safety
-/// They must be a private list of strings.
-pub unsafe fn with_command<R>(arguments: *const *const c_char, start: impl FnOnce() -> R) -> R {
-    COMMAND.set(arguments);
-    let result = start();
-    COMMAND.take();
-    result
 }
 
 /// To be told before the loader opens a library for the program, which going back would load again.

@@ -1,84 +1,35 @@
-//! What lies in a directory that the program has made, but was not put there by the program itself.
+//! What children have made in a directory that the program has made. It must be out of the way before they run again.
 //!
-//! Under `--rerun-children` that is a child's, and must be out of the way before the child runs again. Or it is another
-//! job's, and must not be lost. Nothing on a file says which, but one that was made while no child ran is no child's.
-//!
-//! Why it is safe. The others are moved to a folder in the working directory. They are removed from there only if the
-//! job has made the same bytes again, or has itself removed their names. At the job's end the rest go back where they can,
-//! but for those whose names a child seems to have used again for a while.
+//! Why it is safe. Only what a child was [seen to make](super::children) is moved, to a folder in the working directory. Nothing shows
+//! that no other program has written to it while that child ran. So it is removed from there only if its bytes are elsewhere too, or the
+//! job has itself removed its name.
 
 use super::aliases::Aliases;
 use super::{look, make_private_directory};
-use lockclock_protocol::restart::Record;
-use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use std::collections::BTreeMap;
-use std::ffi::{OsStr, OsString};
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
-use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
-/// By so much a file's time may differ from a warden's clock.
-const CLOCK_MARGIN: Duration = Duration::from_millis(50);
 /// Each thing that is set aside has a numbered folder, with the thing itself and a link to where it was.
 const THING: &str = "saved";
 const ORIGIN: &str = "from";
-/// It has this too, once that name has been made again while a child ran.
-const REMADE: &str = "remade";
 
-/// When children have run: each time's start, and its end if that is known.
-pub struct ChildTimes(Vec<(SystemTime, Option<SystemTime>)>);
-
-impl ChildTimes {
-    pub fn of<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
-        let (mut times, mut open) = (Vec::new(), BTreeMap::new());
-        for record in records {
-            match *record {
-                Record::Spawned(parent, time) => _ = open.entry(parent).or_insert(time),
-                Record::Reaped(parent, time) => times.extend(open.remove(&parent).map(|it| (it, Some(time)))),
-                _ => {}
-            }
-        }
-        Self(times.into_iter().chain(open.into_values().map(|start| (start, None))).collect())
-    }
-
-    pub fn may_have_made(&self, status: &Metadata) -> bool {
-        let changed =
-            SystemTime::UNIX_EPOCH + Duration::new(status.ctime() as u64, status.ctime_nsec() as u32);
-        // A rename or a link makes a new name, and sets only that time. Not every file system knows when a file was made.
-        let is_renamed = status.modified().is_ok_and(|modified| modified != changed);
-        self.has(status.created().unwrap_or(changed)) || is_renamed && self.has(changed)
-    }
-
-    /// Whether a child may have been running at this time of a file's.
-    pub fn has(&self, time: SystemTime) -> bool {
-        let has = |&(start, end): &(SystemTime, Option<SystemTime>)| {
-            start <= time + CLOCK_MARGIN && end.is_none_or(|end| time <= end + CLOCK_MARGIN)
+/// The largest things below a directory of which every part `is_childs`, and whether that is all.
+fn find(directory: &Path, is_childs: &dyn Fn(&Path) -> bool) -> io::Result<(Vec<PathBuf>, bool)> {
+    let (mut found, mut is_all) = (Vec::new(), true);
+    for path in entries(directory)? {
+        let Some(status) = look(&path)? else { continue };
+        let (parts, is_whole) = match status.is_dir().then(|| find(&path, is_childs)) {
+            None => (Vec::new(), true),
+            Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied => (Vec::new(), false),
+            Some(outcome) => outcome?,
         };
-        self.0.iter().any(has)
+        let goes = is_whole && is_childs(&path);
+        is_all &= goes;
+        found.extend(if goes { vec![path] } else { parts });
     }
-
-    /// The largest things below a directory of which children may have made every part, and whether that is all.
-    fn find(&self, directory: &Path) -> io::Result<(Vec<PathBuf>, bool)> {
-        let (mut found, mut is_all) = (Vec::new(), true);
-        for path in entries(directory)? {
-            let Some(status) = look(&path)? else { continue };
-            // A later change to another of its names would hide when a link was made.
-            let is_childs = self.may_have_made(&status) || !status.is_dir() && status.nlink() > 1;
-            let (parts, is_whole) = match status.is_dir().then(|| self.find(&path)) {
-                None => (Vec::new(), true),
-                Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied => (Vec::new(), false),
-                Some(outcome) => outcome?,
-            };
-            is_all &= is_childs && is_whole;
-            found.extend(if is_childs && is_whole { vec![path] } else { parts });
-        }
-        Ok((found, is_all))
-    }
+    Ok((found, is_all))
 }
 
 /// The folder of one job and one machine's disks.
@@ -108,12 +59,14 @@ impl Aside {
         &self.0
     }
 
-    /// Takes from a directory what children may have made. What cannot be moved stays, as another job's files do.
-    pub fn take(&self, directory: &Path, times: &ChildTimes, wings: &Aliases) -> io::Result<()> {
-        if times.0.is_empty() {
-            return Ok(());
-        }
-        let (paths, _) = times.find(directory)?;
+    /// Takes from a directory what `is_childs`. What cannot be moved stays, as another job's files do.
+    pub fn take(
+        &self,
+        directory: &Path,
+        is_childs: &dyn Fn(&Path) -> bool,
+        wings: &Aliases,
+    ) -> io::Result<()> {
+        let (paths, _) = find(directory, is_childs)?;
         let mut free = (0_u64..).map(|number| self.0.join(number.to_string())).filter(|it| !it.exists());
         for path in paths {
             let slot = free.next().expect("there are enough numbers");
@@ -125,13 +78,11 @@ impl Aside {
         Ok(())
     }
 
-    /// Removes what the job has made again, or has itself `removed`. At its end, the rest goes back if its name is free.
-    /// Tells whether anything is left.
-    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool, is_end: bool) -> bool {
+    /// Removes what the job has made again, or has itself `removed`. Tells whether anything is left.
+    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool) -> bool {
         let settle_slot = |slot: &Path| {
             if look(&slot.join(THING))?.is_some() {
-                let rules = Rules { removed, is_end, is_remade: slot.join(REMADE).exists() };
-                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, &rules)?;
+                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed)?;
             }
             if look(&slot.join(THING))?.is_none() { fs::remove_dir_all(slot) } else { Ok(()) }
         };
@@ -147,56 +98,6 @@ fn entries(directory: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
 }
 
-/// Sees which of the names that have been set aside are made again while children run on this machine.
-///
-/// What it misses, as for want of watches, only goes back at the end although it was a child's.
-#[derive(Default)]
-pub struct Watch {
-    events: Option<OwnedFd>,
-    /// The numbered folders, by the watch on the directory that each thing came from, and its name there.
-    slots: BTreeMap<(i32, OsString), Vec<PathBuf>>,
-}
-
-impl Watch {
-    /// To be called before each child starts, when the directories have been made again, and when it has ended.
-    pub fn renew(&mut self, job: u64) {
-        self.note();
-        self.slots.clear();
-        for slot in Aside::all(job).flat_map(|it| entries(&it.0)).flatten() {
-            let flags = CreateFlags::CLOEXEC | CreateFlags::NONBLOCK;
-            self.events = self.events.take().or_else(|| inotify::init(flags).ok());
-            if let (Some(events), Ok(origin)) = (&self.events, fs::read_link(slot.join(ORIGIN)))
-                && let Some((directory, name)) = origin.parent().zip(origin.file_name())
-                && let Ok(watch) =
-                    inotify::add_watch(events, directory, WatchFlags::CREATE | WatchFlags::MOVED_TO)
-            {
-                self.slots.entry((watch, name.into())).or_default().push(slot);
-            }
-        }
-    }
-
-    /// Marks what has been made again so far.
-    fn note(&self) {
-        let Some(events) = &self.events else { return };
-        let mut buffer = vec![MaybeUninit::uninit(); 64 << 10];
-        let mut reader = inotify::Reader::new(events, &mut buffer);
-        while let Ok(event) = reader.next() {
-            let name = OsStr::from_bytes(event.file_name().unwrap_or_default().to_bytes());
-            for slot in self.slots.get(&(event.wd(), name.into())).into_iter().flatten() {
-                // The thing may have been settled meanwhile.
-                let _ = File::create(slot.join(REMADE));
-            }
-        }
-    }
-}
-
-/// What decides the fate of one thing.
-struct Rules<'a> {
-    removed: &'a dyn Fn(&Path) -> bool,
-    is_end: bool,
-    is_remade: bool,
-}
-
 /// Whether a file has nothing that is not also at the start of one beside its origin, such as the result that it was a draft of.
 fn is_draft(thing: &Path, origin: &Path) -> io::Result<bool> {
     let others = origin.parent().and_then(|it| entries(it).ok()).unwrap_or_default();
@@ -205,13 +106,10 @@ fn is_draft(thing: &Path, origin: &Path) -> io::Result<bool> {
     Ok(fs::metadata(thing)?.len() == 0 || others.iter().any(is_whole))
 }
 
-fn settle(thing: &Path, origin: &Path, rules: &Rules) -> io::Result<()> {
+fn settle(thing: &Path, origin: &Path, removed: &dyn Fn(&Path) -> bool) -> io::Result<()> {
     let (old, now) = (fs::symlink_metadata(thing)?, look(origin)?);
     let is_spent = match &now {
-        None if (rules.removed)(origin) => true,
-        None if rules.is_remade => !old.is_file() || is_draft(thing, origin)?,
-        None if rules.is_end && origin.parent().is_some_and(Path::is_dir) => return relocate(thing, origin),
-        None => false,
+        None => removed(origin) || old.is_dir() || old.is_file() && is_draft(thing, origin)?,
         Some(now) if now.file_type() != old.file_type() => false,
         Some(now) if now.is_file() => old.len() <= now.len() && begins(thing, origin)?,
         Some(now) if now.is_symlink() => fs::read_link(thing)? == fs::read_link(origin)?,
@@ -221,7 +119,7 @@ fn settle(thing: &Path, origin: &Path, rules: &Rules) -> io::Result<()> {
         return if is_spent { fs::remove_file(thing) } else { Ok(()) };
     }
     for part in entries(thing)? {
-        settle(&part, &origin.join(part.file_name().expect("it was listed")), rules)?;
+        settle(&part, &origin.join(part.file_name().expect("it was listed")), removed)?;
     }
     if is_spent && entries(thing)?.is_empty() { fs::remove_dir(thing) } else { Ok(()) }
 }

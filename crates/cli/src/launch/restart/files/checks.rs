@@ -1,6 +1,6 @@
 //! What must be true before any file is put back. If it is not, the job stops, and has changed nothing.
 
-use super::aside::ChildTimes;
+use super::children::Children;
 use super::guards::Guards;
 use super::owners::Owners;
 use super::stash::MAX_RUN_BYTES;
@@ -99,13 +99,11 @@ fn check_nothing_is_in_use(duty: &Duty, users: &Users, guards: &Guards) -> Resul
 
 /// No logged name led through a link. One that another program has made since would stay, and lead to files that are not put back.
 fn check_nothing_has_moved(duty: &Duty) -> Result<(), String> {
-    let (earliest, children) = (duty.earliest(), ChildTimes::of(&duty.records));
+    let (earliest, children) = (duty.earliest(), Children::of(&duty.records));
     for path in earliest.keys() {
         let link = path.ancestors().skip(1).filter(|it| it.is_symlink()).last();
-        let is_foreign = |link: &&Path| {
-            !link.ancestors().any(|it| earliest.contains_key(it))
-                && link.symlink_metadata().is_ok_and(|it| !children.may_have_made(&it))
-        };
+        let is_foreign =
+            |link: &&Path| !link.ancestors().any(|it| earliest.contains_key(it)) && !children.have_made(link);
         if let Some(link) = link.filter(is_foreign).filter(|_| path.symlink_metadata().is_ok()) {
             return Err(format!(
                 "{} has become a link, so its files cannot be put back; put the folder itself there, or mount it there",
@@ -171,8 +169,6 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
 /// to its old length, with other bytes.
 fn check_nothing_was_cut(duty: &Duty) -> Result<(), String> {
     let (mut pieces, mut shortest) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    // A child may have rewritten any that was logged before it ended.
-    let (mut parents, mut childrens) = (BTreeSet::new(), BTreeSet::new());
     for record in &duty.records {
         let mut sight = None;
         match record {
@@ -183,20 +179,15 @@ fn check_nothing_was_cut(duty: &Duty) -> Result<(), String> {
             Record::Bytes(place, offset, bytes, inode) => [Ok(*inode), Err(place.path())]
                 .into_iter()
                 .for_each(|key| pieces.entry(key).or_default().push(*offset..offset + bytes.length())),
-            Record::Spawned(parent, _) => _ = parents.insert(parent),
-            Record::Reaped(parent, _) => _ = parents.remove(parent),
             _ => {}
         }
         if let Some((place, length)) = sight {
             shortest.entry(place.path()).and_modify(|it: &mut u64| *it = length.min(*it)).or_insert(length);
         }
-        if !parents.is_empty() {
-            childrens.extend(std::mem::take(&mut shortest).into_keys());
-        }
     }
     for (path, was) in duty.earliest() {
         if let Was::File(then, traits) = was
-            && !(childrens.contains(path) || duty.uncopied.contains_key(path) || shortest[path] >= *then)
+            && !(duty.uncopied.contains_key(path) || shortest[path] >= *then)
         {
             let kept =
                 [Ok(traits.inode), Err(path)].map(|key| pieces.get(&key).map_or(&[][..], Vec::as_slice));
@@ -223,13 +214,14 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
     let filled = BTreeSet::from_iter(
         duty.records.iter().filter_map(|it| if let Record::Filled(path) = it { Some(path) } else { None }),
     );
+    let children = Children::of(&duty.records);
     let (mut free, mut known, mut pieces) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
     for record in &duty.records {
         match record {
             Record::Vacated { place, birth, .. } if filled.contains(&place.path) => _ = known.insert(birth),
             Record::Vacated { place, birth, has_bytes } => {
                 let (was_free, is_new) = (!free.insert(place.path()), known.insert(birth));
-                if was_free && is_new && *has_bytes && !duty.has_spawned() {
+                if was_free && is_new && *has_bytes && !children.have_replaced(place.path()) {
                     return refusal(place.path());
                 }
             }
@@ -239,11 +231,10 @@ fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
             _ => {}
         }
     }
-    let children = ChildTimes::of(&duty.records);
     for path in free {
         // `check_nothing_lacks` has dealt with what cannot be looked at.
         let Ok(Some(now)) = look(path) else { continue };
-        let is_foreign = now.is_file() && !known.contains(&birth_of(&now)) && !children.may_have_made(&now);
+        let is_foreign = now.is_file() && !known.contains(&birth_of(&now)) && !children.have_made(path);
         if is_foreign
             && !is_partly_put_back(path, pieces.get(path).map_or(&[], Vec::as_slice)).unwrap_or(false)
         {
@@ -288,18 +279,9 @@ fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
         let bound: &mut u64 = bounds.entry(key(path)).or_default();
         *bound = (*bound).max(if let Was::File(length, _) = was { *length } else { 0 });
     }
-    // A child may have added to any that was logged before it ended.
-    let (mut parents, mut logged) = (BTreeSet::new(), Vec::new());
     for record in &duty.records {
-        match record {
-            Record::Grown(place) => _ = bounds.remove(&key(place.path())),
-            Record::Name(place, _) => logged.push(place.path()),
-            Record::Spawned(parent, _) => _ = parents.insert(parent),
-            Record::Reaped(parent, _) => _ = parents.remove(parent),
-            _ => {}
-        }
-        if !parents.is_empty() {
-            logged.drain(..).for_each(|path| _ = bounds.remove(&key(path)));
+        if let Record::Grown(place) = record {
+            bounds.remove(&key(place.path()));
         }
     }
     let refusal = |path: &Path| {
@@ -333,12 +315,14 @@ fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
 /// For disks that nobody has watched: fails if a file that the job had written there is gone or shorter, as after a purge of scratch space. Or
 /// if one of its own is longer, as when the checkpoint is a backup from which the job has gone on before.
 pub fn check_written(duty: &Duty, is_unwatched: impl Fn(&Place) -> bool) -> Result<(), String> {
-    let logged = duty.earliest();
+    let (logged, children) = (duty.earliest(), Children::of(&duty.records));
     let is_doubtful = |place: &Place| is_unwatched(place) && !logged.contains_key(place.path());
     for (place, length) in duty.written.iter().filter(|(place, _)| is_doubtful(place)) {
         let (path, then) = (place.path(), length.bytes);
         let now = match length_of(path)? {
-            Length::Is(now) if now < then || now > then && length.is_own && !duty.has_spawned() => Some(now),
+            Length::Is(now) if now < then || now > then && length.is_own && !children.have_left(path) => {
+                Some(now)
+            }
             Length::Missing if then > 0 || matches!(look(path), Ok(None)) => None,
             _ => continue,
         };

@@ -9,7 +9,6 @@
 //! Two programs that write at once without a lock keep to their own bytes, so all outside the bursts' ranges must be as it was.
 //! With a lock or by appending they may reach the same bytes, and then the last write has checksums.
 
-use super::aside::ChildTimes;
 use super::names::is_posix;
 use super::survey::Duty;
 use super::{birth_of, look, stash, versions};
@@ -85,12 +84,6 @@ struct Ledger<'a> {
     stamps: BTreeSet<(u64, SystemTime)>,
     /// The names that have had a burst without an end, each with its file. Machines need not agree on inodes.
     endless: BTreeMap<&'a Path, Birth>,
-    children: ChildTimes,
-    /// The files that are no child's, and were renamed without a copy. A child's change to one could not be undone.
-    uncopied: BTreeSet<Birth>,
-    /// The parents whose children run, and the names that have been seen since the last child ended.
-    parents: BTreeSet<(u64, u32)>,
-    seen: BTreeSet<&'a Path>,
 }
 
 impl<'a> Ledger<'a> {
@@ -98,19 +91,8 @@ impl<'a> Ledger<'a> {
         self.files.get(&stamp.birth.inode).filter(|it| it.birth.may_be(stamp.birth))
     }
 
-    fn is_uncopied(&self, birth: Birth) -> bool {
-        let others = self.uncopied.range(Birth { time: None, ..birth }..);
-        others.take_while(|it| it.inode == birth.inode).any(|it| it.may_be(birth))
-    }
-
-    /// Whether a file is as the job or a child has left it. An empty one has nothing to lose.
+    /// Whether a file is as the job has left it. An empty one has nothing to lose.
     fn is_as_left(&self, path: &Path, now: &Stamp) -> bool {
-        let may_be_childs = (!self.parents.is_empty() || !self.seen.contains(path))
-            && !self.is_uncopied(now.birth)
-            && [Some(now.modified), Some(now.changed), now.birth.time]
-                .into_iter()
-                .flatten()
-                .any(|it| self.children.has(it));
         let is_no_later = |it: &History| {
             // Other kinds may set the time when the file is closed or its cache is flushed.
             (now.changed, now.length) <= (it.latest.0, it.longest)
@@ -121,7 +103,6 @@ impl<'a> Ledger<'a> {
         };
         now.length == 0
             || self.stamps.range((now.length, now.modified)..).next().is_some_and(is_copied)
-            || may_be_childs
             || self.history(now).is_some_and(is_no_later)
             || self.history(now).is_none() && !is_posix(path) && self.files.values().any(is_no_later)
     }
@@ -147,7 +128,6 @@ impl<'a> Ledger<'a> {
             self.files.insert(found.birth.inode, history);
         }
         self.stamps.insert((found.length, found.modified));
-        self.seen.extend(self.parents.is_empty().then_some(path));
         is_known
     }
 
@@ -235,20 +215,6 @@ fn refusal(path: &Path) -> String {
     )
 }
 
-/// As in [`Ledger::uncopied`].
-fn older_uncopied(duty: &Duty, children: &ChildTimes) -> BTreeSet<Birth> {
-    let (mut uncopied, mut made) = (BTreeSet::new(), BTreeMap::new());
-    for record in &duty.records {
-        match record {
-            Record::Uncopied(_, birth, _) => _ = uncopied.insert(*birth),
-            Record::Found(_, it) => _ = made.entry(it.birth).or_insert(it.birth.time.unwrap_or(it.modified)),
-            _ => {}
-        }
-    }
-    uncopied.retain(|birth| made.get(birth).is_some_and(|&time| !children.has(time)));
-    uncopied
-}
-
 /// Goes through the records. Fails if the job has found a file changed that is `at_stake`.
 fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, String> {
     let stamp = |was: &Was| {
@@ -262,11 +228,8 @@ fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, S
         };
         Some((*length, time + Duration::from_nanos(nanoseconds)))
     };
-    let (stamps, children) =
-        (duty.earliest().into_values().filter_map(stamp).collect(), ChildTimes::of(&duty.records));
-    let (files, endless, parents, seen) = Default::default();
-    let uncopied = older_uncopied(duty, &children);
-    let mut ledger = Ledger { files, stamps, endless, children, uncopied, parents, seen };
+    let stamps = duty.earliest().into_values().filter_map(stamp).collect();
+    let mut ledger = Ledger { files: BTreeMap::new(), stamps, endless: BTreeMap::new() };
     let ends = duty
         .records
         .iter()
@@ -276,15 +239,6 @@ fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, S
         let (place, found) = match record {
             Record::Found(place, found) => (place, found),
             Record::Writing(burst) => (&burst.place, &burst.found),
-            &Record::Spawned(parent, _) => {
-                ledger.parents.insert(parent);
-                ledger.seen.clear();
-                continue;
-            }
-            Record::Reaped(parent, _) => {
-                ledger.parents.remove(parent);
-                continue;
-            }
             _ => continue,
         };
         if !ledger.note_sight(place.path(), found) && at_stake.contains(place.path()) {
@@ -328,7 +282,7 @@ pub fn check(duty: &Duty, is_resumed: bool) -> Result<(), String> {
             now.birth = original;
         }
         let pieces = pieces.get(&(path, now.birth.inode)).map_or(&[][..], Vec::as_slice);
-        let ranges = ledger.history(&now).filter(|_| now.length > 0 && !duty.has_spawned() && is_posix(path));
+        let ranges = ledger.history(&now).filter(|_| now.length > 0 && is_posix(path));
         Ok((ledger.is_as_left(path, &now) || ledger.may_have_been_written(path, &file, &now)?)
             && ranges.map_or(Ok(true), |history| is_rest_unchanged(&file, &now, history, pieces))?)
     };

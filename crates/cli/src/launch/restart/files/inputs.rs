@@ -1,12 +1,12 @@
 //! Files that the job has only read. Going back would read them again, so they must be as they were, wherever that is done.
 //!
 //! Why it is safe. A file passes only if it is known to hold the same bytes, by being untouched or by a hash of all of it, or
-//! if the job has changed it, or a child that runs again had made what was read. What a child changes later is not undone, so that
+//! if the job has changed it, or it is a child's [product](super::children). What a child changes later is not undone, so that
 //! is no excuse. It is compared where it was read, and where its reader is to run. Each link on the way to it is judged on its
 //! own too. Samples pass only another machine's copy of a file that was never hashed whole, or one that keeps growing.
 
 use super::own::Own;
-use super::versions::{begins_with, is_untouched, recognise, stamp_of, version_of};
+use super::versions::{begins_with, is_untouched, recognise, version_of};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
 use lockclock_sys::warden::is_installed;
@@ -40,20 +40,18 @@ fn may_differ(reading: &Reading) -> bool {
     is_cached(reading) || is_installed(reading.target.as_ref()) || is_installed(reading.place.path())
 }
 
-/// The inputs that differ from what the job last read, and have passed since a child may have made them, as they are now. Only time
-/// speaks for that, so none may be read before it has indeed been made again.
+/// The children's products that differ from what the job first read, as they are now. None may be read before it has been made again.
 pub fn to_be_remade(log: &UndoLog) -> BTreeMap<PathBuf, Version> {
     let own = Own::of(log);
     let readings = log.records().filter_map(|it| if let Record::Read(it) = it { Some(it) } else { None });
-    let readings = readings.filter(|it| it.reader != Reading::SOME_CHILD);
-    let mut last = BTreeMap::from_iter(readings.map(|it| (Path::new(&it.target), it)));
-    last.retain(|path, it| own.children.has(it.version.stamp.1) && !may_differ(it) && !own.has_logged(path));
+    let mut first = BTreeMap::from_iter(readings.rev().map(|it| (Path::new(&it.target), it)));
+    first.retain(|path, it| own.children.is_product(path) && !may_differ(it) && !own.has_logged(path));
     let changed = |(path, Reading { version: then, .. }): (&Path, &Reading)| {
         let now = version_of(path).filter(|now| now.stamp != then.stamp)?;
         (now.length != then.length || begins_with(path, then).ok()? == Some(false))
             .then(|| (path.into(), now))
     };
-    last.into_iter().filter_map(changed).collect()
+    first.into_iter().filter_map(changed).collect()
 }
 
 /// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was read from other disks.
@@ -67,27 +65,23 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     let is_own_way = !is_here && reading.links.iter().any(|it| has_name(it.0.as_ref()));
     let is_rerouted = !reading.links.iter().all(is_kept) || !is_here && !is_own_way;
     let path = if is_rerouted { reading.place.path() } else { target };
-    // A child that had put it there will do so again.
-    let is_childs = own.children.has(then.stamp.1);
-    let is_cached = is_cached(reading);
-    if !is_here && (is_childs || may_differ(reading))
+    if !is_here && may_differ(reading)
         || !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it))
     {
         return Ok(State::AsRead);
     }
     let status = match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            let is_own = path.ancestors().any(|it| own.has_logged(it)) || is_cached && has_name(path);
-            return Ok(if is_childs || is_own || is_own_way { State::AsRead } else { State::Changed });
+            let is_own = path.ancestors().any(|it| own.has_logged(it));
+            return Ok(if is_own || is_own_way { State::AsRead } else { State::Changed });
         }
         status => status?,
     };
     let is_same_name = path.canonicalize()? == target;
-    let is_own_file = || own.has_linked(&status) || (is_childs || is_cached) && own.has_file(&status);
     if is_untouched(&status, then) {
         recognise(&status, then);
         return Ok(State::AsRead);
-    } else if !status.is_file() || (is_same_name || !is_here) && is_own_file() {
+    } else if !status.is_file() || (is_same_name || !is_here) && own.has_linked(&status) {
         return Ok(State::AsRead);
     } else if status.len() < then.length || status.len() > then.length && !is_followed {
         return Ok(State::Changed);
@@ -104,10 +98,10 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     })
 }
 
-/// Whether a child may have changed, removed or replaced that input.
-fn is_childs_change(own: &Own, reading: &Reading) -> bool {
-    let path = reading.place.path();
-    fs::metadata(path).map_or_else(|_| own.has_name(path), |now| own.children.has(stamp_of(&now).1))
+/// Whether a child that runs again will make that input again, or has only renewed a cache.
+fn is_childs(own: &Own, reading: &Reading, is_here: bool) -> bool {
+    let (children, target) = (&own.children, reading.target.as_ref());
+    (children.is_product(target) || is_cached(reading)) && (!is_here || children.have_left(target))
 }
 
 /// Fails if a file is not as the job has read it, unless the job has changed it or a child had made it. This member judges those on
@@ -133,16 +127,11 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
     for reading in readings {
         let Reading { place, target, version, reader, .. } = reading;
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
-        // The user has vouched for what children do to each other's files.
-        let is_childs = *reader == Reading::SOME_CHILD;
         let is_own = own.has_logged(target.as_ref())
             || own.has_logged(place.path())
-            || is_childs && (!is_here || is_childs_change(&own, reading));
+            || is_childs(&own, reading, is_here);
         let whole = version.whole.or(wholes.get(&key(reading)).copied());
-        if is_own
-            || !(is_here || runs_here(*reader))
-            || !judged.insert((place, key(reading), whole, is_childs))
-        {
+        if is_own || !(is_here || runs_here(*reader)) || !judged.insert((place, key(reading), whole)) {
             continue;
         }
         let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };

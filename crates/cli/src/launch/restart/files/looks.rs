@@ -97,8 +97,8 @@ fn compare(own: &Own, look: &Look, changed: &BTreeSet<&Path>, disks: u64) -> Opt
     let is_others = |target: &Path, now: Option<&Metadata>| {
         (is_here || now.is_some_and(|it| stamp_of(it).1 > look.seen.time))
             && !changed.contains(target)
-            && !own.has_unlogged_name(target)
-            && !now.is_some_and(|it| it.is_file() && own.has_file(it))
+            && !own.has_taken_folder_of(target)
+            && !now.is_some_and(|it| it.is_file() && own.has_linked(it))
             && !path.ancestors().any(|it| own.has_logged(it) && it.is_symlink())
     };
     if let Answer::Entries(then) = &look.answer {

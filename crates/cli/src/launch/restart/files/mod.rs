@@ -5,10 +5,10 @@
 
 mod aliases;
 mod appends;
-pub mod arguments;
 mod aside;
 pub mod caches;
 mod checks;
+mod children;
 pub mod claims;
 mod durable;
 mod fences;
@@ -21,14 +21,13 @@ mod links;
 pub mod locks;
 pub mod looks;
 mod names;
-pub mod own;
+mod own;
 mod owners;
 pub mod premises;
-pub mod reach;
 mod recorder;
 mod room;
 pub mod sections;
-mod sight;
+pub mod sight;
 pub mod stash;
 mod survey;
 mod traces;
@@ -43,7 +42,7 @@ pub mod wings;
 mod workplaces;
 pub mod written;
 
-pub use aside::{Aside, Watch};
+pub use aside::Aside;
 pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};
 pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::{check_inputs, to_be_remade};

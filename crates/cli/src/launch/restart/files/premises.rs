@@ -6,7 +6,6 @@
 //! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it lies
 //! in the working directory, is older than the job and stays as it is for as long as that runs. And it may grow.
 
-use super::arguments::{ChildrensWork, Targets, targets};
 use super::links::links_of;
 use super::own::Own;
 use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
@@ -42,18 +41,26 @@ const MAX_SOURCES: usize = 1000;
 /// Such inputs that the program has read in two intervals. It will find a change to one by itself.
 static REREAD: Mutex<BTreeSet<Place>> = Mutex::new(BTreeSet::new());
 
+/// Where each of the names among the program's arguments leads, if it leads anywhere.
+type Targets = BTreeMap<PathBuf, PathBuf>;
+
+fn targets(setting: &Setting) -> Targets {
+    let names = super::paths_in(setting.program[1..].iter().cloned());
+    names.into_iter().filter_map(|name| Some((name.clone(), name.canonicalize().ok()?))).collect()
+}
+
 /// This member's part of the next checkpoint's: what it has seen read since the last, and what it `answers_for` of that one's.
 pub fn gather(
     term: &impl Driver,
     setting: &Setting,
     Heritage { manifest, undo }: &Heritage,
-    children: &mut ChildrensWork,
     answers_for: impl Fn(&Place) -> bool,
 ) -> Premises {
     let (earlier, mut premises, now) = (&manifest.premises, Premises::default(), targets(setting));
-    let childrens = children.among(&now, setting);
+    let own = Own::of(undo);
     if setting.variable(TRUST_VARIABLE).is_none() {
-        let is_childs = |place: &Place| childrens.values().any(|it| it.path == place.path());
+        let is_childs =
+            |place: &Place| own.children.have_left(place.path()) && is_named(place.path(), earlier, &now);
         premises.sources = earlier.sources.clone();
         premises.sources.retain(|place, _| answers_for(place) || is_childs(place));
         let is_as_read =
@@ -86,15 +93,13 @@ pub fn gather(
         undo.outstanding().filter_map(|it| if let Record::Asked(marks) = it { Some(marks) } else { None });
     premises.asked = asked.flatten().chain(&earlier.asked).copied().collect();
     if term.place() == 0 {
-        let own = Own::of(undo);
         let read = BTreeMap::from_iter(readings(undo.outstanding()).map(|it| (it.place.path(), &it.target)));
         for (name, target) in now {
-            let is_others = || !childrens.contains_key(&name) && !has_turned(&own, &name);
+            let is_others = || !has_turned(&own, &name);
             let read = path::absolute(&name).ok().and_then(|it| read.get(&*it).copied());
-            let old = read
-                .or(earlier.targets.get(name.as_os_str()))
-                .filter(|&it| *it != target.path && is_others());
-            let target = old.cloned().unwrap_or(target.path.into());
+            let old =
+                read.or(earlier.targets.get(name.as_os_str())).filter(|&it| *it != target && is_others());
+            let target = old.cloned().unwrap_or(target.into());
             premises.targets.insert(name.into(), target);
         }
         premises.variables = variables(setting);
@@ -112,11 +117,8 @@ pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Resu
     Ok(())
 }
 
-/// The program's own.
 fn readings<'a>(records: impl Iterator<Item = &'a Record>) -> impl Iterator<Item = &'a Reading> {
-    records
-        .filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
-        .filter(|it| it.reader != Reading::SOME_CHILD)
+    records.filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
 }
 
 /// Those of this command that may be the program's parameters.
@@ -129,15 +131,16 @@ fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
     all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
 }
 
-/// Whether the job itself may have made a name lead elsewhere.
+/// Whether the job itself, or a child of it, may have made a name lead elsewhere.
 fn has_turned(own: &Own, name: &Path) -> bool {
     let Ok(name) = path::absolute(name) else { return false };
-    own.has_logged(&name) || links_of(&name).iter().any(|(link, _)| own.has_logged(link.as_ref()))
+    let is_own = |it: &Path| own.has_logged(it) || own.children.have_made(it);
+    is_own(&name) || links_of(&name).iter().any(|(link, _)| is_own(link.as_ref()))
 }
 
 fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, named: &Targets) {
     let names = named.keys().flat_map(path::absolute);
-    let named = BTreeSet::from_iter(names.chain(named.values().map(|it| it.path.clone())));
+    let named = BTreeSet::from_iter(names.chain(named.values().cloned()));
     for Reading { place, target, version, .. } in readings {
         let at = |path: &Path| Place { disks: place.disks, path: path.into() };
         let target = Path::new(target);
@@ -165,9 +168,7 @@ fn is_pythons(path: &Path) -> bool {
 
 /// Whether a source is a module, or one to which an argument leads or has led.
 fn is_named(path: &Path, premises: &Premises, now: &Targets) -> bool {
-    is_own_module(path)
-        || premises.targets.values().any(|it| it == path)
-        || now.values().any(|it| it.path == path)
+    is_own_module(path) || premises.targets.values().any(|it| it == path) || now.values().any(|it| it == path)
 }
 
 /// Whether it is in the working directory, and not among what tools keep there for themselves.
@@ -205,7 +206,8 @@ fn check_sources(
         let is_excused =
             place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_logged(place.path());
         let is_kept_up = |status: fs::Metadata| {
-            own.has_file(&status)
+            own.has_linked(&status)
+                || own.children.have_left(place.path())
                 || status.len() > version.length
                     && begins_with(place.path(), version).is_ok_and(|it| it != Some(false))
         };

@@ -96,10 +96,6 @@ impl Duty {
         names
     }
 
-    pub(super) fn has_spawned(&self) -> bool {
-        self.records.iter().any(|it| matches!(it, Record::Spawned(..)))
-    }
-
     /// The names that it is to put back.
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.earliest().into_keys()
@@ -234,10 +230,9 @@ impl Survey {
             }
         }
         let is_own = |record: &&Record| {
-            record.place().map_or(
-                matches!(record, Record::Spawned(..) | Record::Reaped(..) | Record::Filled(_)),
-                |it| own.contains(it),
-            )
+            record
+                .place()
+                .map_or(matches!(record, Record::Childs(..) | Record::Filled(_)), |it| own.contains(it))
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
         duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));

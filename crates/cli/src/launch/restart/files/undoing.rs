@@ -3,7 +3,8 @@
 //! Why it is safe. What the job has made may be the only copy of what it has removed, but for the log. So the old bytes are on the
 //! disk before anything is cut off or removed that is not in their way.
 
-use super::aside::{Aside, ChildTimes};
+use super::aside::Aside;
+use super::children::Children;
 use super::fences::{self, Replacement};
 use super::guards::{Guards, Wanted};
 use super::owners::Owners;
@@ -35,7 +36,7 @@ pub struct Undoing<'a> {
     aside: &'a Aside,
     earliest: BTreeMap<&'a Path, &'a Was>,
     rewritten: BTreeSet<&'a Path>,
-    children: ChildTimes,
+    children: Children<'a>,
     owners: Owners<'a>,
     /// The error that has ended the last attempt.
     error: Cell<Option<Errno>>,
@@ -49,7 +50,7 @@ pub struct Undoing<'a> {
 
 impl<'a> Undoing<'a> {
     pub fn new(duty: &'a Duty, users: &'a Users, aside: &'a Aside) -> Self {
-        let (children, owners) = (ChildTimes::of(&duty.records), Owners::of(&duty.records));
+        let (children, owners) = (Children::of(&duty.records), Owners::of(&duty.records));
         let (earliest, rewritten) = (duty.earliest(), &duty.rewritten() | &removed_from_moved(duty));
         Self {
             duty,
@@ -117,8 +118,10 @@ impl<'a> Undoing<'a> {
         // What a child has made is logged only when the job changes it. If its directory was new and is gone, so is it.
         let is_new_and_gone =
             |it: &Path| matches!((self.earliest.get(it), look(it)), (Some(Was::Nothing), Ok(None)));
-        let has_spawned = self.duty.has_spawned();
-        let is_wanted = |path: &Path| !(has_spawned && path.ancestors().skip(1).any(is_new_and_gone));
+        let is_wanted = |path: &Path| {
+            !(self.children.have_replaced(&self.duty.wings.public(path))
+                && path.ancestors().skip(1).any(is_new_and_gone))
+        };
         self.bring_back(put_back, |path| is_wanted(path) && (!is_back || self.is_in_new_directory(path)))?;
         // Of a file's two names, the one that was logged first has its old mode. Directories are closed last, from within.
         let others = self.earliest.keys().rev().copied().filter(|path| !self.was_file(path));
@@ -217,10 +220,20 @@ impl<'a> Undoing<'a> {
         Ok(())
     }
 
+    /// Whether a child has made what has this name, and only the job has changed it since.
+    fn is_childs(&self, path: &Path) -> bool {
+        let public = self.duty.wings.public(path);
+        self.children.have_replaced(&public)
+            && (self.earliest.contains_key(path) || self.children.have_left_at(&public, path))
+    }
+
     /// Removes what is under a name unless that is of the kind that was there. A new directory stays if it is not empty.
     fn clear(&self, put_back: PutBack, path: &Path, was: &Was) -> Result<(), Failure> {
-        if !matches!(was, Was::Directory(_)) && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir())) {
-            put_back(path, &|path| self.aside.take(path, &self.children, &self.duty.wings))?;
+        if !matches!(was, Was::Directory(_))
+            && !self.children.is_empty()
+            && look(path).is_ok_and(|it| it.is_some_and(|it| it.is_dir()))
+        {
+            put_back(path, &|path| self.aside.take(path, &|it| self.is_childs(it), &self.duty.wings))?;
         }
         put_back(path, &|path| match clear(path, was) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && matches!(was, Was::Nothing) => {

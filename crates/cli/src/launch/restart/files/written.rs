@@ -3,6 +3,7 @@
 //! The undo log has only what the job did before it stopped. If the checkpoint is a backup, a later job may have changed
 //! them again, and going on would do its work a second time.
 
+use super::children::Children;
 use super::survey::Duty;
 use super::versions::{begins_with, has_time_of, is_untouched, version_of};
 use super::{TRUST_VARIABLE, look};
@@ -29,11 +30,11 @@ fn may_differ(path: &Path, then: &Version) -> io::Result<bool> {
     Ok(!status.is_file() || begins_with(path, then)?.map_or(has_only_another_time, |is_same| !is_same))
 }
 
-/// Fails if one has been changed in place, unless the log says that the job or a child may have done so.
+/// Fails if one has been changed in place, unless the log says that the job may have done so, or that a child has.
 pub fn check_versions(duty: &Duty) -> Result<(), String> {
-    let logged = duty.earliest();
-    let is_doubtful = |place: &Place| !logged.contains_key(place.path());
-    for (place, length) in duty.written.iter().filter(|it| is_doubtful(it.0) && !duty.has_spawned()) {
+    let (logged, children) = (duty.earliest(), Children::of(&duty.records));
+    let is_doubtful = |place: &Place| !logged.contains_key(place.path()) && !children.have_left(place.path());
+    for (place, length) in duty.written.iter().filter(|it| is_doubtful(it.0)) {
         // `check_written` has dealt with what is missing, is shorter, or cannot be looked at.
         if length.version.is_some_and(|then| may_differ(place.path(), &then).unwrap_or(false)) {
             return Err(format!(

@@ -1,7 +1,7 @@
 //! Finding what the undo log must have before each change on one machine.
 
 mod bursts;
-mod commands;
+mod children;
 mod contents;
 mod looks;
 mod readings;
@@ -92,7 +92,7 @@ pub struct Recorder {
     unstashed_bytes: u64,
     pub stashes: Stashes,
     has_spawned: bool,
-    named: commands::Named,
+    children: children::Work,
     has_noted_given: bool,
     lacks_names_since: Option<SystemTime>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
@@ -135,20 +135,14 @@ impl Recorder {
         let looks = self.looks.next(last == self.interval);
         let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
-        let (to_be_remade, named) = (std::mem::take(&mut self.to_be_remade), std::mem::take(&mut self.named));
+        let to_be_remade = std::mem::take(&mut self.to_be_remade);
         *self = Self {
             looks,
             sections,
             to_be_remade,
-            named,
             ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
         };
         self.stashes.data = data;
-    }
-
-    /// Whether the log says when this machine's children have run.
-    pub fn has_spawned(&self) -> bool {
-        self.has_spawned
     }
 
     pub fn has_locks(&self) -> bool {
@@ -424,13 +418,12 @@ impl Recorder {
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
-                self.has_spawned = true;
                 self.lacks_names_since.get_or_insert_with(SystemTime::now);
-                self.records.push(Record::Spawned((self.disks, pid), SystemTime::now()));
+                self.records
+                    .extend((!std::mem::replace(&mut self.has_spawned, true)).then_some(Record::Spawned));
             }
-            Change::Reaped => self.note_childrens_inputs(worker, pid),
-            Change::InheritedOffset(file, earlier) => {
-                fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it, earlier))
+            Change::InheritedOffset(file) => {
+                fs::metadata(link(file)).iter().for_each(|it| self.save_offsets(it))
             }
             Change::Bytes(file, bytes) => fs::read_link(link(file)).iter().for_each(|path| {
                 self.save(path, bytes.clone());
@@ -460,7 +453,10 @@ impl Recorder {
                     self.note_shareable(path, &name);
                 }
             }),
-            Change::Removal(name) => existing(&name).iter().for_each(|path| self.save_name(path)),
+            Change::Removal(name) => existing(&name)
+                .filter(|it| !self.uses_up_product(it))
+                .iter()
+                .for_each(|path| self.save_name(path)),
             Change::Link(from, to) => any(&to).iter().for_each(|to| self.save_link(any(&from), to)),
             Change::Move(from, to) => {
                 existing(&from).zip(any(&to)).iter().for_each(|(from, to)| self.save_move(from, to))
@@ -468,13 +464,11 @@ impl Recorder {
         }
     }
 
-    fn save_offsets(&mut self, file: &fs::Metadata, earlier: Option<u64>) {
+    fn save_offsets(&mut self, file: &fs::Metadata) {
         if self.offsets.insert((file.dev(), file.ino())) {
             let own = passed_on()
                 .filter(|it| fstat(it).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.dev(), file.ino())));
-            self.records.extend(
-                own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), earlier.or(tell(it).ok())?))),
-            );
+            self.records.extend(own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), tell(it).ok()?))));
         }
     }
 

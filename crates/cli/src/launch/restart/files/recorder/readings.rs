@@ -54,7 +54,7 @@ impl Recorder {
                 let target = Path::new(&lock.path);
                 // Others may add to a log as soon as it is unlocked.
                 if sight::flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND == 0)
-                    && self.read.get(target).is_none_or(|it| it.0.reader == Reading::SOME_CHILD)
+                    && !self.read.contains_key(target)
                     && let Some(version) = versions::version_of(target)
                 {
                     let (place, target, seen) = (self.place_of(target), target.into(), self.seen_now());
@@ -154,9 +154,7 @@ impl Recorder {
     }
 
     pub(super) fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
-        let is_childs = |reader| reader == Reading::SOME_CHILD;
-        if !is_childs(reader)
-            && let Some(left) = self.to_be_remade.remove(target)
+        if let Some(left) = self.to_be_remade.remove(target)
             && versions::version_of(target).is_some_and(|now| now.stamp == left.stamp)
         {
             self.stale_input = Some(path);
@@ -167,11 +165,10 @@ impl Recorder {
         let seen = self.seen_now();
         if let Some((last, readers)) = self.read.get_mut(&path)
             && last.target == target
-            && (is_childs(reader) || !is_childs(last.reader))
             && fs::metadata(target).is_ok_and(|it| versions::is_untouched(&it, &last.version))
         {
             // Each may go to another machine, and find another copy there.
-            if last.place.disks.is_some() && !is_childs(reader) && readers.insert(reader) {
+            if last.place.disks.is_some() && readers.insert(reader) {
                 let reading = Reading { reader, ..last.clone() };
                 if self.count_reading() {
                     self.send_soon(Record::Read(reading));

@@ -1,0 +1,157 @@
+//! What a child does is seen, under `--rerun-children` and once the program has lost its process id. None of it takes a privilege.
+
+use super::*;
+
+const RERUN: &str = "--checkpoint-every 1h --rerun-children";
+
+/// Starts a job that takes these `steps` of `commands.c`. Its `script` has `RUN` for the command.
+fn start(script: &str, options: &str, steps: &[&str]) -> Play {
+    let sandbox = stage_of("tests/programs/commands.c");
+    fs::write(sandbox.path("steps"), steps.join("\n")).unwrap();
+    if script.contains("listened_to") {
+        sandbox.compile("tests/programs/listened_to.c", &[]);
+    }
+    let run = format!("./lockclock run --name {} {RESTART} {options} -- ./relapses", sandbox.job_name());
+    Play { job: sandbox.shell(&script.replace("RUN", &run)), sandbox }
+}
+
+/// The same, and returns at its gate `one`.
+fn play(script: &str, options: &str, steps: &[&str]) -> Play {
+    let play = start(script, options, steps);
+    await_words(&play.job, "at one");
+    play
+}
+
+fn finish(play: Play) -> (lockclock_tests::Finished, Sandbox) {
+    play.open("one");
+    (play.job.finish(), play.sandbox)
+}
+
+#[test]
+fn an_input_of_a_child_that_a_rank_has_forked_must_be_the_same() {
+    let play = play("echo 1500 > model; exec RUN", &format!("{RERUN} --ranks 1"), &["fork model", "at one"]);
+    fs::write(play.sandbox.path("model"), "3000").unwrap();
+    play.assert_cannot_go_back("model has changed");
+}
+
+#[test]
+fn so_must_one_that_a_child_has_moved() {
+    let steps = ["run mv shot taken", "show taken", "at one"];
+    play("echo 1 > shot; exec RUN", RERUN, &steps).assert_cannot_go_back("shot has changed");
+}
+
+#[test]
+fn a_loop_that_uses_up_what_its_children_make_goes_back() {
+    let turn = |number| [format!("run echo {number} > result"), "show result".into(), "remove result".into()];
+    let turns = [turn(1), turn(22), turn(333)].concat();
+    let play = play("exec RUN", RERUN, &Vec::from_iter(turns.iter().map(String::as_str).chain(["at one"])));
+    play.go_back();
+    assert_eq!(finish(play).0.success(), "1\n22\n333\n");
+}
+
+#[test]
+fn what_a_child_has_half_made_is_not_taken_for_done() {
+    let play = play("exec RUN", RERUN, &["unless made", "show made"]);
+    play.go_back();
+    assert_eq!(finish(play).0.success(), "whole\n");
+}
+
+#[test]
+fn a_childs_file_that_another_program_has_added_to_stays_where_it_is() {
+    let play = play("exec RUN", RERUN, &["mkdir new", "run echo own >> new/table", "at one"]);
+    play.sandbox.shell("echo other >> new/table").finish().success();
+    play.go_back();
+    let (finished, sandbox) = finish(play);
+    finished.success();
+    assert_eq!(fs::read_to_string(sandbox.path("new/table")).unwrap(), "own\nother\nown\n");
+}
+
+#[test]
+fn a_childs_change_to_what_the_job_has_read_is_followed_by_a_checkpoint() {
+    let steps = ["show model", "run echo 3000 > model", "at one", "show model"];
+    let play = play("echo 1500 > model; exec RUN", "--rerun-children", &steps);
+    await_restart_status(&play.sandbox, |restart| restart["checkpoints"].as_u64() >= Some(1));
+    play.go_back();
+    assert_eq!(finish(play).0.success(), "1500\n3000\n");
+}
+
+#[test]
+fn what_a_child_has_taken_from_an_inherited_pipe_is_not_gone_back_over() {
+    for command in ["run read shot <&3", "run head -c 2 /dev/fd/3"] {
+        play("exec RUN 3< <(seq 9)", RERUN, &[command, "at one"])
+            .assert_cannot_go_back("inherited descriptor 3");
+    }
+}
+
+#[test]
+fn nor_is_a_child_that_could_not_be_watched() {
+    play("exec ./listened_to RUN", RERUN, &["run cat steps", "at one"])
+        .assert_cannot_go_back("could not be watched");
+}
+
+#[test]
+fn a_child_that_outlives_the_job_can_still_open_files() {
+    let late =
+        "run (until [ -e one ]; do sleep 0.02; done; cp steps draft && mv draft copy) > /dev/null 2>&1 &";
+    let Play { job, sandbox } = start("exec RUN", RERUN, &[late]);
+    eventually("the command to end", || (!is_alive(job.pid())).then_some(()));
+    fs::write(sandbox.path("one"), "").unwrap();
+    eventually("the child's copy", || sandbox.path("copy").exists().then_some(()));
+    job.finish().success();
+}
+
+#[test]
+fn a_setuid_program_is_not_run_without_its_privilege() {
+    let finished = start("exec RUN", RERUN, &["run su --version"]).job.finish();
+    assert_eq!(finished.stdout, "");
+    assert!(finished.failure().contains("su, which needs privileges"));
+}
+
+#[test]
+fn a_childs_signal_reaches_the_program_by_the_id_that_it_has_lost() {
+    for options in [OFTEN, RANK] {
+        let steps = ["id", "at one", "run kill -USR1 $ID", "signal", "run echo right"];
+        play("exec RUN", options, &steps).go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
+fn any_other_use_of_that_id_stops_the_job() {
+    for command in ["run test -e /proc/$ID/status || :", "run ps -p $ID || :", "run taskset -p $ID || :"] {
+        let play = play("exec RUN", OFTEN, &["id", "at one", command]).go_back_to_a_checkpoint();
+        assert!(finish(play).0.failure().contains("which the program was before it went back"), "{command}");
+    }
+}
+
+#[test]
+fn devito_goes_back_while_its_compiler_runs() {
+    let python =
+        std::env::var("DEVITO_PYTHON").unwrap_or("a Python with Devito, named by DEVITO_PYTHON".into());
+    if !lockclock_tests::installed(&[&python]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.install("lockclock-cc");
+    fs::copy(lockclock_tests::repository().join("examples/devito/shot.py"), sandbox.path("shot.py")).unwrap();
+    // It waits once it has linked the kernel, and before Devito has been told so.
+    let compiler = r#"#!/bin/sh
+        "$(dirname "$0")/lockclock-cc" "$@" || exit
+        case "$*" in *-shared*) touch "$(dirname "$0")/linked"; until [ -e "$(dirname "$0")/one" ]; do sleep 0.05; done; esac"#;
+    sandbox.shell(&format!("cat > slow-gcc <<'END'\n{compiler}\nEND\nchmod +x slow-gcc")).finish().success();
+    let start = |folder: &str, run: &str| {
+        let variables =
+            format!("TMPDIR=$PWD/{folder} CC=$PWD/slow-gcc DEVITO_LANGUAGE=openmp OMP_NUM_THREADS=3");
+        sandbox.shell(&format!("mkdir {folder}; {variables} exec {run} {python} shot.py 48 80"))
+    };
+    let job = start("own", &format!("./lockclock run --name {} {RESTART} {RERUN} --", sandbox.job_name()));
+    job.eventually("the compiler", || sandbox.path("linked").exists().then_some(()));
+    signal(
+        await_restart_status(&sandbox, |_| true)["nodes"][1]["pid"].as_u64().unwrap() as u32,
+        Signal::KILL,
+    );
+    await_words(&job, "restart 1:");
+    fs::write(sandbox.path("one"), "").unwrap();
+    let finished = job.finish();
+    assert!(!finished.stderr.contains("remove it"), "{finished:?}");
+    assert_eq!(finished.success(), start("native", "").finish().success());
+}
