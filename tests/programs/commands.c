@@ -1,5 +1,6 @@
 // Takes the steps in the file `steps`, one to a line. `ID` in the environment is its first process id, if a step asks for that.
 #include <assert.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
 #include <stdio.h>
@@ -20,10 +21,18 @@ static void show(const char *name) {
     fputs(text, stdout), fflush(stdout);
 }
 
-static void take(const char *step, const char *rest) {
+static void *run(void *command) {
+    assert(!system(command));
+    return NULL;
+}
+
+static void take(const char *step, char *rest) {
+    pthread_t thread;
     char id[16];
     int status;
-    if (!strcmp(step, "run")) assert(!system(rest));
+    if (!strcmp(step, "run")) run(rest);
+    else if (!strcmp(step, "thread")) assert(!pthread_create(&thread, NULL, run, rest) && !pthread_join(thread, NULL));
+    else if (!strcmp(step, "keep")) assert(!rename("result", rest));
     else if (!strcmp(step, "show")) show(rest);
     else if (!strcmp(step, "remove")) assert(!unlink(rest));
     else if (!strcmp(step, "mkdir")) assert(!mkdir(rest, 0777));

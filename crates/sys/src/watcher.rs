@@ -5,6 +5,9 @@
 //!
 //! This is no sandbox: a child could change a name after it has been read. A filter cannot be taken off, and its calls fail once
 //! the listener is closed, so that must be [kept](Listener::let_all_proceed) for as long as any such process lives.
+//!
+//! A handler without `SA_RESTART` makes a waiting call fail with `EINTR`, which `dash` does not expect of `cd` or of a pattern. So each
+//! handler of `SIGCHLD` is given that flag. No program can rely on its lack, since the signal may as well come just before a call.
 
 use crate::descriptor::{FIRST_PRIVATE, peers_user, receive_file, send_file};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_ulong};
@@ -64,7 +67,7 @@ impl Plan {
         let mut filter = vec![load(offset_of!(libc::seccomp_data, arch))];
         filter.extend([word(BPF_JMP | BPF_JEQ, [1, 0], X86_64), report]);
         filter.extend([number, word(BPF_JMP | BPF_JGE, [0, 1], X32), report]);
-        for rule in rules {
+        for rule in rules.into_iter().chain([Rule::When(libc::SYS_rt_sigaction, 0, libc::SIGCHLD as u32)]) {
             match rule {
                 Rule::Always(call) => filter.extend([skip_unless(call as u32, 1), report]),
                 Rule::When(call, index, value) => {
@@ -260,7 +263,7 @@ impl Listener {
         }
     }
 
-    /// Takes the call of which [`Self::wait`] has told, unless a signal has ended it meanwhile. It must then be answered.
+    /// Takes the call of which [`Self::wait`] has told, unless a signal has ended it or no rule had asked for it. It must then be answered.
     pub fn take(&self) -> Option<Call> {
         // SAFETY: the kernel wants zeroes, and fills them in.
         let note = unsafe {
@@ -269,7 +272,27 @@ impl Listener {
             note
         };
         let number = (note.data.arch == X86_64 && (note.data.nr as u32) < X32).then_some(note.data.nr.into());
-        Some(Call { id: note.id, thread: note.pid, number, arguments: note.data.args })
+        let call = Call { id: note.id, thread: note.pid, number, arguments: note.data.args };
+        if number != Some(libc::SYS_rt_sigaction) {
+            return Some(call);
+        }
+        self.ask_for_restarts(&call);
+        self.answer(&call, None);
+        None
+    }
+
+    /// Adds `SA_RESTART` to the action of a `sigaction`. libc gives the kernel a copy of its own, on the stack.
+    fn ask_for_restarts(&self, call: &Call) {
+        let (action, mut words) = (call.arguments[1], [[0; size_of::<usize>()]; 2]);
+        let is_read = call.read(action, words.as_flattened_mut()).is_ok();
+        let [handler, flags] = words.map(usize::from_ne_bytes);
+        if is_read && ![libc::SIG_DFL, libc::SIG_IGN].contains(&handler) && self.is_waiting(call) {
+            let (mut flags, iov_len) = (flags | libc::SA_RESTART as usize, size_of::<usize>());
+            let own = libc::iovec { iov_base: (&raw mut flags).cast(), iov_len };
+            let its = libc::iovec { iov_base: (action as usize + iov_len) as *mut _, iov_len };
+            // SAFETY: it only reads this process's memory. If it fails, the action stays as the program has made it.
+            unsafe { libc::process_vm_writev(call.thread as i32, &own, 1, &its, 1, 0) };
+        }
     }
 
     /// Whether a call still waits. If so, all that has been found under its thread's id so far was that thread's.

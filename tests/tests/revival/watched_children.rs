@@ -41,12 +41,14 @@ fn so_must_one_that_a_child_has_moved() {
 }
 
 #[test]
-fn a_loop_that_uses_up_what_its_children_make_goes_back() {
-    let turn = |number| [format!("run echo {number} > result"), "show result".into(), "remove result".into()];
-    let turns = [turn(1), turn(22), turn(333)].concat();
-    let play = play("exec RUN", RERUN, &Vec::from_iter(turns.iter().map(String::as_str).chain(["at one"])));
-    play.go_back();
-    assert_eq!(finish(play).0.success(), "1\n22\n333\n");
+fn a_loop_that_removes_or_renames_what_its_children_make_goes_back() {
+    for end in ["remove result", "remove result\nrun :"] {
+        let turns =
+            ["1", "22", "333"].map(|it| format!("run echo N > result\nshow result\n{end}").replace('N', it));
+        let play = play("exec RUN", RERUN, &[&turns.join("\n"), "at one"]);
+        play.go_back();
+        assert_eq!(finish(play).0.success(), "1\n22\n333\n");
+    }
 }
 
 #[test]
@@ -91,13 +93,21 @@ fn nor_is_a_child_that_could_not_be_watched() {
 
 #[test]
 fn a_child_that_outlives_the_job_can_still_open_files() {
-    let late =
-        "run (until [ -e one ]; do sleep 0.02; done; cp steps draft && mv draft copy) > /dev/null 2>&1 &";
-    let Play { job, sandbox } = start("exec RUN", RERUN, &[late]);
-    eventually("the command to end", || (!is_alive(job.pid())).then_some(()));
-    fs::write(sandbox.path("one"), "").unwrap();
-    eventually("the child's copy", || sandbox.path("copy").exists().then_some(()));
-    job.finish().success();
+    let late = "run (until [ -e one ]; do : > busy; rm busy; done; cp steps draft && mv draft copy) > /dev/null 2>&1 &";
+    for options in ["", "--data data"] {
+        let Play { job, sandbox } = start("exec RUN", &format!("{RERUN} {options}"), &[late]);
+        eventually("the command to end", || (!is_alive(job.pid())).then_some(()));
+        fs::write(sandbox.path("one"), "").unwrap();
+        eventually("the child's copy", || sandbox.path("copy").exists().then_some(()));
+        job.finish().success();
+    }
+}
+
+/// Without `SA_RESTART`, about one `cd` in 200 failed.
+#[test]
+fn the_end_of_a_background_command_fails_no_call_of_its_shell() {
+    let script = "run for i in $(seq 200); do true & for j in 1 2 3 4 5; do cd . && set step* && [ $1 = steps ] || exit; done; done; wait";
+    start("exec RUN", RERUN, &[script]).job.finish().success();
 }
 
 #[test]
@@ -109,8 +119,8 @@ fn a_setuid_program_is_not_run_without_its_privilege() {
 
 #[test]
 fn a_childs_signal_reaches_the_program_by_the_id_that_it_has_lost() {
-    for options in [OFTEN, RANK] {
-        let steps = ["id", "at one", "run kill -USR1 $ID", "signal", "run echo right"];
+    for (options, way) in [(OFTEN, "run"), (RANK, "run"), (&format!("{OFTEN} --count-main"), "thread")] {
+        let steps = ["id", "at one", &format!("{way} kill -USR1 $ID"), "signal", "run echo right"];
         play("exec RUN", options, &steps).go_back_to_a_checkpoint().assert_right();
     }
 }

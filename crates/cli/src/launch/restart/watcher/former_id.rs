@@ -53,14 +53,14 @@ impl FormerId {
         let has_it =
             |number, index: usize| call.number == Some(number) && call.arguments[index] as u32 == self.0;
         let signal = SIGNALS.iter().find(|it| has_it(it.0, 0)).map(|it| call.arguments[it.1] as c_int);
-        let is_other =
-            OTHERS.iter().any(|it| has_it(it.0, it.1)) || names.iter().any(|it| self.is_sought(call, it));
+        let is_other = OTHERS.iter().any(|it| has_it(it.0, it.1))
+            || names.iter().any(|it| self.is_sought(call, it, parent));
         let found = signal.map(Use::Signals).or(is_other.then_some(Use::Other))?;
         (!line_of(self.0 as c_int).skip(1).any(|it| it as u32 == parent)).then_some(found)
     }
 
-    /// Whether a name is in its entry of `/proc`. `ps -p` lists all entries in place of that, but has the id among its arguments.
-    fn is_sought(self, call: &Call, (name, how): &(Name, calls::Use)) -> bool {
+    /// Whether a name is in its entry of `/proc`. `ps -p` lists all entries in place of that, but it or its shell has the id among its arguments.
+    fn is_sought(self, call: &Call, (name, how): &(Name, calls::Use), parent: u32) -> bool {
         let Ok(rest) = Path::new(&name.path).strip_prefix("/proc") else { return false };
         let id = self.0.to_string();
         let is_argument =
@@ -68,8 +68,9 @@ impl FormerId {
         match rest.iter().next() {
             Some(entry) => entry == &*id,
             None => {
-                matches!(how, calls::Use::Opens(_))
-                    && std::fs::read(format!("/proc/{}/cmdline", call.thread)).is_ok_and(is_argument)
+                let line = line_of(call.thread as c_int).take_while(|&it| it as u32 != parent);
+                let mut commands = line.flat_map(|it| std::fs::read(format!("/proc/{it}/cmdline")));
+                matches!(how, calls::Use::Opens(_)) && commands.any(is_argument)
             }
         }
     }

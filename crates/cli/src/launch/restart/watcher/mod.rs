@@ -103,8 +103,9 @@ fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
     let family = Arc::new(Family { child, listener, held: Mutex::new(Some(Vec::new())) });
     term.warden.with(|state| state.families.push(family.clone()));
     watcher.follow(&family);
+    let outcome = note_end(term, child);
     term.warden.with(|state| state.families.retain(|it| !Arc::ptr_eq(it, &family)));
-    note_end(term, child)
+    outcome
 }
 
 fn note_end(term: &Term, child: u32) -> Result<(), Over> {
