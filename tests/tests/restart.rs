@@ -1498,6 +1498,45 @@ fn survivors_with_too_little_memory_stop_the_job_with_the_reason() {
     assert!(!finished.stderr.contains("restart 2"), "{finished:?}");
 }
 
+/// Each machine has a mount namespace and a `/proc/meminfo` of its own. The crowded one has the last copy of a part of the checkpoint.
+#[test]
+fn a_crowded_machine_leaves_its_part_to_those_that_have_room() {
+    for (crowded, victim) in [(1, 2), (0, 2), (1, 0)] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/harness/count_until_told.c", &[]);
+        sandbox.write_key("key", [7; 32]);
+        let set_free = |machine: usize, megabytes: u64| {
+            let mut file = fs::File::options();
+            let file =
+                file.write(true).create(true).open(sandbox.path(&format!("meminfo{machine}"))).unwrap();
+            let text = format!("MemTotal: {} kB\nMemAvailable: {:12} kB\n", 16 << 20, megabytes << 10);
+            file.write_all_at(text.as_bytes(), 0).unwrap();
+        };
+        let run = format!(
+            "./lockclock run --name {} {RESTART} {CHECKPOINTS} --hosts 127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4 \
+             --key-file key --workers-per-node 1",
+            sandbox.job_name()
+        );
+        let start = |machine| {
+            set_free(machine, 15_000);
+            sandbox.shell(&format!(
+                "exec unshare -cm --keep-caps sh -c 'mount --bind meminfo{machine} /proc/meminfo && \
+                 exec {run} --host-index {machine} -- ./count_until_told'"
+            ))
+        };
+        let mut commands = Vec::from_iter((0..4).map(start));
+        await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2));
+        set_free(crowded, 900);
+        signal(commands[victim].pid(), Signal::KILL);
+        let status = await_status(&sandbox, "a restart", |it| it["restarts"] == 1);
+        let taken = status["restart"]["checkpoints"].as_u64().unwrap();
+        await_status(&sandbox, "another checkpoint", |it| it["checkpoints"].as_u64() > Some(taken));
+        fs::write(sandbox.path("finish"), "").unwrap();
+        commands.remove(victim).finish();
+        assert_eq!(String::from_iter(commands.into_iter().map(|it| it.finish().success())), "sum is right\n");
+    }
+}
+
 #[test]
 fn a_job_that_gives_up_pages_all_the_time_goes_back_to_its_checkpoints() {
     let sandbox = Sandbox::new();

@@ -234,6 +234,10 @@ pub enum Bug {
     ListenerBlamed,
     /// A machine that is left out drops its shares, though they have yet to get their copies again.
     SpareForgetsShares,
+    /// A share is given to a machine that has no memory to run it, though others have.
+    RunnersRoomIgnored,
+    /// A spare does not say how much memory it has, and is taken to have enough.
+    SparesRoomIgnored,
     /// A file is changed while the record of what was there is on its way to the other members.
     ChangedBeforeLogged,
     /// A commit empties the undo log, though the workers have changed files since they were let go.

@@ -314,6 +314,14 @@ impl Agreement {
         self.own.offer = Some(holding);
     }
 
+    /// Renews what a spare's offer says of the memory that its machine has to spare. A member's `room` is not asked.
+    pub fn renew_offer(&mut self, room: impl FnOnce() -> u64) {
+        planted::bug!(SparesRoomIgnored => return);
+        if let Some(offer) = &mut self.own.offer {
+            offer.room = Some(room());
+        }
+    }
+
     /// The machines that are being waited for, since they may have a part of the checkpoint that no other has. Only the first
     /// member that can be heard names them, and not while they are coming back.
     pub fn awaited(&self, now: Duration) -> Vec<u16> {

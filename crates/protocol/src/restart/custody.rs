@@ -1,7 +1,8 @@
 //! Which machines are to run and to hold each share of a checkpoint, within the memory that they have.
 //!
 //! Running a share takes its size, and so does holding a copy. Running comes first: a machine that has no room for both
-//! gives up copies, and is sent no more.
+//! gives up copies, and is sent no more. One that has no room to run a share leaves that to another, even if it has saved it.
+//! So one crowded machine stops no job that the others have room for.
 //!
 //! Why it is safe. A copy is given up only if another machine holds that share. Fewer copies can make a later loss stop
 //! the job, with the reason, and nothing worse.
@@ -28,8 +29,56 @@ pub struct Keeping {
     pub holders: Vec<Peer>,
 }
 
-/// The bytes that each machine would have left, which may be fewer than none.
-type Room = BTreeMap<Peer, i128>;
+/// What one machine's memory allows, beside what it has been dealt so far.
+struct Room {
+    /// What it has to spare now.
+    spare: u64,
+    /// The shares that it is to be sent. They all come before it gives up any copy.
+    incoming: u64,
+    /// What it has to run shares in, if it gives up every copy.
+    unused: i128,
+    /// What it would have left, which may be less than nothing.
+    left: i128,
+}
+
+type Rooms = BTreeMap<Peer, Room>;
+
+impl Room {
+    fn of(has: &Holding, checkpoint: CheckpointId) -> Self {
+        let spare = has.room.unwrap_or(u64::MAX);
+        let held: u64 = has.shares.iter().filter(|(id, _)| id.0 == checkpoint).map(|(_, it)| it.bytes).sum();
+        // A machine with nothing to spare may lack any amount, so what it gives up makes no room.
+        let left = if spare == 0 { -i128::from(u64::MAX) } else { spare.into() };
+        Self { spare, incoming: 0, unused: left + i128::from(held), left }
+    }
+
+    /// A share is loaded beside its copy, so that must fit into what is free even if the copy then goes.
+    fn can_run(&self, bytes: u64, is_held: bool) -> bool {
+        let is_loadable = if is_held { bytes <= self.spare } else { self.can_receive(bytes) };
+        is_loadable && self.unused >= bytes.into()
+    }
+
+    fn can_receive(&self, bytes: u64) -> bool {
+        self.incoming + bytes <= self.spare
+    }
+
+    fn run(&mut self, bytes: u64, is_held: bool) {
+        self.unused -= i128::from(bytes);
+        self.left -= i128::from(bytes);
+        if !is_held {
+            self.receive(bytes);
+        }
+    }
+
+    fn receive(&mut self, bytes: u64) {
+        self.incoming += bytes;
+        self.left -= i128::from(bytes);
+    }
+
+    fn is_short(&self) -> bool {
+        self.left < 0
+    }
+}
 
 /// How many shares a member begins with, among so many.
 pub(super) fn shares_each(members: usize) -> usize {
@@ -59,19 +108,17 @@ pub(super) fn deal(
             found[index].1.push(*peer);
         }
     }
-    let runners = choose_runners(&peers, savers, &found);
-    let mut room: Room =
-        machines.iter().map(|(peer, has)| (*peer, has.room.unwrap_or(u64::MAX).into())).collect();
+    let mut rooms: Rooms = machines.iter().map(|(peer, has)| (*peer, Room::of(has, checkpoint))).collect();
+    let runners = choose_runners(&peers, savers, &found, &mut rooms);
     let mut shares = Vec::new();
-    for ((Size { bytes, .. }, holders), runner) in found.into_iter().zip(runners) {
-        let mut share = Keeping { bytes, source: *holders.first()?, runner, lacking: Vec::new(), holders };
-        *room.entry(runner).or_default() -= i128::from(share.bytes);
-        share.add_holder(runner, &mut room);
-        shares.push(share);
+    for ((Size { bytes, .. }, mut holders), runner) in found.into_iter().zip(runners) {
+        let source = *holders.first()?;
+        holders.extend(Some(runner).filter(|it| !holders.contains(it)));
+        shares.push(Keeping { bytes, source, runner, lacking: Vec::new(), holders });
     }
-    shares.iter_mut().for_each(|share| share.shed(&mut room));
+    shares.iter_mut().for_each(|share| share.shed(&mut rooms));
     for (index, share) in shares.iter_mut().enumerate() {
-        share.replenish(deputies(&peers, share.runner, index), copies, &mut room);
+        share.replenish(deputies(&peers, share.runner, index), copies, &mut rooms);
         let lacking = machines.iter().filter(|(_, has)| !has.shares.contains_key(&(checkpoint, index)));
         let needs = |peer: &Peer| *peer == share.runner || share.holders.contains(peer);
         share.lacking = lacking.map(|(peer, _)| *peer).filter(needs).collect();
@@ -79,24 +126,36 @@ pub(super) fn deal(
     Some(shares)
 }
 
-/// A share stays with the machine that saved it. Each of the rest goes to a machine that has least to run, and if it can to
-/// one of its holders.
-fn choose_runners(peers: &[Peer], savers: &[Peer], found: &[(Size, Vec<Peer>)]) -> Vec<Peer> {
-    let staying = savers.iter().map(|&saver| place_of_saver(peers, savers, saver));
-    let mut places: Vec<Option<usize>> = staying.collect();
+/// A share stays with the machine that saved it, if that has room. Each of the rest goes to a machine that has room and least to
+/// run, and if it can to one of its holders. One that fits nowhere is dealt as if all had room, and its runner says what it lacks.
+fn choose_runners(
+    peers: &[Peer],
+    savers: &[Peer],
+    found: &[(Size, Vec<Peer>)],
+    rooms: &mut Rooms,
+) -> Vec<Peer> {
+    let homes = Vec::from_iter(savers.iter().map(|&saver| place_of_saver(peers, savers, saver)));
+    let mut places = vec![None; savers.len()];
     let (mut workers, mut shares) = (vec![0; peers.len()], vec![0; peers.len()]);
-    let mut order = Vec::from_iter(0..savers.len());
-    order.sort_by_key(|&index| places[index].is_none());
-    for index in order {
-        let (size, holders) = &found[index];
-        let load = |&place: &usize| {
-            let rivals = if size.workers > 0 { workers[place] } else { 0 };
-            (rivals, shares[place], !holders.contains(&peers[place]))
-        };
-        let place =
-            *places[index].get_or_insert_with(|| (0..peers.len()).min_by_key(load).expect("there are some"));
-        workers[place] += size.workers;
-        shares[place] += 1;
+    for may_move in [false, true] {
+        for (index, chosen) in places.iter_mut().enumerate().filter(|(_, chosen)| chosen.is_none()) {
+            let (size, holders) = &found[index];
+            let is_held = |place: usize| holders.contains(&peers[place]);
+            let fits = |&place: &usize| {
+                planted::bug!(RunnersRoomIgnored => return true);
+                rooms[&peers[place]].can_run(size.bytes, is_held(place))
+            };
+            let load = |place: &usize| {
+                let rivals = if size.workers > 0 { workers[*place] } else { 0 };
+                (!fits(place), Some(*place) != homes[index], rivals, shares[*place], !is_held(*place))
+            };
+            *chosen = if may_move { (0..peers.len()).min_by_key(load) } else { homes[index].filter(fits) };
+            if let Some(place) = *chosen {
+                workers[place] += size.workers;
+                shares[place] += 1;
+                rooms.get_mut(&peers[place]).expect("each has one").run(size.bytes, is_held(place));
+            }
+        }
     }
     places.into_iter().flatten().map(|place| peers[place]).collect()
 }
@@ -118,29 +177,27 @@ fn place_of_saver(peers: &[Peer], savers: &[Peer], saver: Peer) -> Option<usize>
 }
 
 impl Keeping {
-    fn add_holder(&mut self, peer: Peer, room: &mut Room) {
-        if !self.holders.contains(&peer) {
-            self.holders.push(peer);
-            *room.entry(peer).or_default() -= i128::from(self.bytes);
-        }
-    }
-
     /// Takes it from the holders that are short of memory, but not from all.
-    fn shed(&mut self, room: &mut Room) {
-        self.holders.sort_by_key(|peer| std::cmp::Reverse(room[peer]));
+    fn shed(&mut self, rooms: &mut Rooms) {
+        self.holders.sort_by_key(|peer| std::cmp::Reverse(rooms[peer].left));
         while let [_, .., last] = self.holders[..]
-            && room[&last] < 0
+            && let Some(room) = rooms.get_mut(&last).filter(|room| room.is_short())
         {
             self.holders.pop();
-            *room.entry(last).or_default() += i128::from(self.bytes);
+            room.left += i128::from(self.bytes);
         }
     }
 
-    /// Gives it its copies again, where they fit.
-    fn replenish(&mut self, deputies: impl Iterator<Item = Peer>, copies: usize, room: &mut Room) {
+    /// Gives it its copies again, where they fit. A last holder that is short of memory hands its own over.
+    fn replenish(&mut self, deputies: impl Iterator<Item = Peer>, copies: usize, rooms: &mut Rooms) {
         for peer in deputies {
-            if self.holders.len() < copies && room[&peer] >= self.bytes.into() {
-                self.add_holder(peer, room);
+            let lasting = self.holders.iter().filter(|holder| !rooms[holder].is_short()).count();
+            let room = rooms.get_mut(&peer).expect("each has one");
+            let fits = room.left >= self.bytes.into() && room.can_receive(self.bytes);
+            if lasting < copies && fits && !self.holders.contains(&peer) {
+                room.receive(self.bytes);
+                self.holders.push(peer);
+                self.shed(rooms);
             }
         }
     }
@@ -156,16 +213,23 @@ mod tests {
     /// Five machines had four shares each, with a worker in each, and the third is lost. Those that are left have room for
     /// so many shares, and there may be a spare.
     fn shares_after_a_loss(room: u64, has_spare: bool) -> Vec<Keeping> {
+        shares_within([room; 4], has_spare.then_some(100))
+    }
+
+    /// The same, with a room for each that is left, and for a spare if there is one.
+    fn shares_within(rooms: [u64; 4], spare: Option<u64>) -> Vec<Keeping> {
         let peers = [0, 1, 2, 3, 4].map(|machine| Peer { machine, ..Peer::default() });
         let (layout, id) = (Incarnation::first(peers.into()).layout(2), CheckpointId::default());
-        let holding = |peer: Peer| {
+        let holding = |(place, room): (usize, u64)| {
+            let peer = peers[place];
             let held = (0..).zip(&layout).filter(|(_, holders)| holders.contains(&peer));
             let shares = held.map(|(index, _)| ((id, index), Size { bytes: BYTES, workers: 1 })).collect();
             (peer, Holding { shares, room: Some(room * BYTES), ..Holding::default() })
         };
-        let mut machines = Vec::from([0, 1, 3, 4].map(|place| holding(peers[place])));
-        if has_spare {
-            machines.push((Peer { machine: 5, ..Peer::default() }, Holding::default()));
+        let mut machines = Vec::from_iter([0, 1, 3, 4].into_iter().zip(rooms).map(holding));
+        if let Some(room) = spare {
+            let holding = Holding { room: Some(room * BYTES), ..Holding::default() };
+            machines.push((Peer { machine: 5, ..Peer::default() }, holding));
         }
         deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2).unwrap()
     }
@@ -183,7 +247,9 @@ mod tests {
             Vec::from_iter((0..).zip(disks).map(|(machine, disks)| Peer { machine, boot: 0, disks }))
         };
         let runners = |then, now| {
-            let runners = choose_runners(&peers(now), &peers(then), &vec![Default::default(); 3]);
+            let room = |peer| (peer, Room::of(&Holding::default(), CheckpointId::default()));
+            let mut rooms = peers(now).into_iter().map(room).collect();
+            let runners = choose_runners(&peers(now), &peers(then), &vec![Default::default(); 3], &mut rooms);
             Vec::from_iter(runners.iter().map(|it| it.machine))
         };
         assert_eq!(runners([7, 8, 9], [8, 9, 7]), [2, 0, 1]);
@@ -195,6 +261,29 @@ mod tests {
     #[test]
     fn a_spare_runs_them_all() {
         assert!(shares_after_a_loss(100, true)[8..12].iter().all(|it| it.runner.machine == 5));
+    }
+
+    #[test]
+    fn a_crowded_machine_runs_and_holds_nothing_and_each_share_keeps_its_copies() {
+        let is_spared = |machine, shares: Vec<Keeping>| {
+            let has_part =
+                |it: &Keeping| it.holders.iter().chain([&it.runner]).any(|it| it.machine == machine);
+            shares.iter().all(|it| it.holders.len() == 2 && !has_part(it))
+        };
+        assert!(is_spared(0, shares_within([0, 100, 100, 100], None)));
+        assert!(is_spared(1, shares_within([100, 0, 100, 100], None)));
+        assert!(is_spared(5, shares_within([100; 4], Some(0))));
+    }
+
+    #[test]
+    fn a_machine_is_sent_no_more_than_it_has_to_spare() {
+        for room in 1..8 {
+            let shares = shares_within([100, room, 100, 100], Some(room));
+            for machine in [1, 5] {
+                let sent = shares.iter().filter(|it| it.lacking.iter().any(|it| it.machine == machine));
+                assert!(sent.count() as u64 <= room, "{shares:?}");
+            }
+        }
     }
 
     #[test]

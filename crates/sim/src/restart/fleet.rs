@@ -1,11 +1,11 @@
 //! The machines of a job that restarts: their wardens, disks and clocks, and the latest incarnation's world.
 
+use super::Plan;
 use super::faults::{Aim, Blow};
 use super::files::Files;
 use super::judge::Judge;
 use super::links::Link;
 use super::outages::Path;
-use super::{Plan, Twist};
 use crate::world::Agenda;
 use crate::{Dice, Tally, World, trace};
 use lockclock_protocol::Machine;
@@ -280,8 +280,7 @@ impl Fleet {
     /// have given it up.
     pub fn check_loss(&self) {
         let is_loss = |it: &&Incarnation| it.obstacle.as_ref().is_some_and(|what| !what.contains(FUTILE));
-        if let Some(last) = self.latest().filter(is_loss).filter(|_| self.plan.twist != Some(Twist::Shortage))
-        {
+        if let Some(last) = self.latest().filter(is_loss).filter(|_| !self.plan.lacks_memory()) {
             self.judge.check_loss(last, |peer| self.wardens.iter().flatten().any(|it| it.me == *peer));
         }
     }

@@ -45,6 +45,10 @@ impl Machinery {
         found.await?.flatten().ok_or(Failure::Obstacle(HAS_ENDED.into()))
     }
 
+    fn is_crowded(&self) -> bool {
+        self.term.plan.crowds(self.term.me()) && self.term.incarnation().number > 0
+    }
+
     fn meet_obstacle(&self) -> Result<(), Failure> {
         let is_there = self.term.fleet().dice.chance(self.term.plan.obstacles);
         if is_there { Err(Failure::Obstacle("something cannot be saved".into())) } else { Ok(()) }
@@ -71,11 +75,11 @@ impl Host for Machinery {
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.
     fn room(&self) -> u64 {
-        if self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { u64::MAX }
+        if self.is_crowded() || self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { u64::MAX }
     }
 
-    fn afford(&self, _: u64) -> Result<(), String> {
-        Ok(())
+    fn afford(&self, bytes: u64) -> Result<(), String> {
+        if bytes > 0 && self.is_crowded() { Err("a machine has no memory to spare".into()) } else { Ok(()) }
     }
 
     fn return_memory(&self) {}

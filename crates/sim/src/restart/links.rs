@@ -22,8 +22,10 @@ pub struct Link {
 impl Fleet {
     pub fn beat(&mut self, me: Peer, is_regular: bool) {
         let others = Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me).filter(|&it| it != me));
+        let room = if self.plan.crowds(me) { 0 } else { u64::MAX };
         let (beats, is_waiting) = self.with(me, |state, now| {
             state.agreement.advance(now);
+            state.agreement.renew_offer(|| room);
             let beats =
                 Vec::from_iter(others.iter().map(|&to| (to, state.agreement.beat_for(to.machine, now))));
             (beats, !state.agreement.awaited(now).is_empty())

@@ -45,6 +45,8 @@ pub enum Twist {
     KillAtEnd,
     /// Among the usual faults, most machines have no memory to spare, and give up every copy that they can.
     Shortage,
+    /// Among the usual faults, this one of four machines has no memory to spare once the first incarnation has ended.
+    Crowded(u16),
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
     LoneCommit,
     /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
@@ -92,6 +94,14 @@ impl Plan {
     /// Whether the twist is all that befalls the job, and comes as its program ends.
     fn twists_the_end(&self) -> bool {
         matches!(self.twist, Some(Twist::SlowEnd | Twist::KillAtEnd))
+    }
+
+    fn lacks_memory(&self) -> bool {
+        matches!(self.twist, Some(Twist::Shortage | Twist::Crowded(_)))
+    }
+
+    fn crowds(&self, peer: Peer) -> bool {
+        self.twist == Some(Twist::Crowded(peer.machine))
     }
 
     fn draw(mut setup: Setup, program: Box<dyn Fn() -> Main>, dice: &mut Dice) -> Self {
@@ -158,6 +168,9 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
     }
     if twist == Some(Twist::SecondLoss) {
         (job.machines, job.copies) = (5, 2);
+    }
+    if matches!(twist, Some(Twist::Crowded(_))) {
+        (job.machines, job.copies) = (4, 2);
     }
     if matches!(twist, Some(Twist::AfterReturn(_))) {
         (job.machines, job.copies) = (3, 2);
@@ -240,7 +253,7 @@ impl Threads {
             term.fleet().stop_nodes(term.me(), term.incarnation());
             term.dawdle().await;
             let is_short = term.plan.twist == Some(Twist::Shortage) && term.fleet().dice.chance(70);
-            let room = if is_short { 0 } else { u64::MAX };
+            let room = if is_short || term.plan.crowds(term.me()) { 0 } else { u64::MAX };
             term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), room, now));
         };
         Self {

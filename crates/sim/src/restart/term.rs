@@ -1,7 +1,7 @@
 //! A simulated warden during one incarnation, as its initiator and its member reach it.
 
+use super::Plan;
 use super::fleet::{Event, Fleet, Input};
-use super::{Plan, Twist};
 use lockclock_protocol::restart::{Driver, Entry, Incarnation, Over, Peer, Remark, Rules, State, unshown};
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
@@ -141,7 +141,7 @@ impl Driver for Term {
         match remark {
             Remark::MayRepeat(bytes) => self.fleet().judge.allow_repeats(bytes),
             Remark::FewerCopies => {
-                assert!(self.plan.twist == Some(Twist::Shortage), "copies are given up without need");
+                assert!(self.plan.lacks_memory(), "copies are given up without need");
                 self.fleet().judge.allow_fewer_copies(&self.incarnation);
             }
             Remark::Restart(..)

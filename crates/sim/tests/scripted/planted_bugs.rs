@@ -118,6 +118,8 @@ catches! {
     lost_recall: RecallMissesMovedPage by a_recall_that_finds_the_page_gone_is_sent_again_to_its_heir,
     swept_token: TokenForgottenDirty by a_sweep_keeps_a_token_that_was_used_while_it_waited,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
+    crowded_runner: RunnersRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
+    crowded_spare: SparesRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,

@@ -161,6 +161,12 @@ pub fn a_job_goes_on_with_fewer_copies_where_memory_is_short() {
     );
 }
 
+#[test]
+pub fn one_crowded_machine_stops_no_job() {
+    let restarts = |seed| run_twisted(seed, Some(Twist::Crowded(seed as u16 % 4)), writers).restarts;
+    assert!((0..SEEDS).map(restarts).sum::<u64>() > 0);
+}
+
 /// The leader may have left two meetings while the other's release is still on its way.
 #[test]
 pub fn a_checkpoint_does_not_split_two_meetings_that_are_passed_at_once() {

@@ -22,6 +22,7 @@ use crate::threads;
 use anyhow::Context;
 use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
+use lockclock_node::shortage::Gauge;
 use lockclock_node::standing::Standing;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
@@ -398,6 +399,7 @@ fn beat(warden: &Warden) {
             let last_offsets = offsets::last(state);
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
+            agreement.renew_offer(|| Gauge::of_warden().spare());
             // A last beat tells how much output it has shown.
             let is_unwritable =
                 state.logic.run.unwritable.contains(&warden.me) && agreement.ending().is_none();
