@@ -77,6 +77,7 @@ ends_without_an_image() {
 }
 
 check() {
+    : "${IS_GUEST:?it changes the clock source of its machine, so let ./run start it}"
     cd "$(mktemp -d)"
     cp "$programs"/* .
     export LD_LIBRARY_PATH=$PWD
@@ -98,7 +99,7 @@ check() {
     start_and_hold openmp "${restart[@]}"; kill_nodes 0:1; ends_as_natively 'going back to checkpoint'
     start_and_hold threads "${restart[@]}"; kill_nodes 2:3; ends_as_natively 'going back to checkpoint'
     start_and_hold ranks --ranks 4 "${restart[@]}"; kill_nodes 1:2; ends_as_natively 'going back to checkpoint'
-    start_and_hold threads --on-failure continue; kill_nodes 2:3; ends_as_natively 'has died'
+    start_and_hold threads --on-failure continue; kill_nodes 2:3; ends_as_natively 'thread . on node 2 was lost'
     start_and_hold ranks --ranks 4 --on-failure continue; kill_nodes 0:1; ends_as_natively 'rank 0'
     start_and_hold ranks --ranks 4 --data data; kill_nodes :; ends_without_an_image
     start ranks --ranks 3 --data data --resume; ends_as_natively

@@ -22,11 +22,20 @@ static void check(bool is_so, const char *what) {
     exit(1);
 }
 
+// Nobody else uses it, so it needs no second copy.
+static void *scratch(size_t bytes) {
+    void *memory = or_exit(calloc(1, bytes));
+#ifndef RANKS
+    if (lockclock_mark_scratch) lockclock_mark_scratch(memory, bytes);
+#endif
+    return memory;
+}
+
 static Member team_of_one(void) {
     Seat alone = {.members = 1};
-    Team *team = or_exit(calloc(1, team_bytes(&survey.options)));
+    Team *team = scratch(team_bytes(&survey.options));
     pthread_barrier_init(&team->barrier, NULL, 1);
-    return take_seat(&survey, team, alone, or_exit(calloc(scratch_floats(&survey.options, alone), sizeof(float))));
+    return take_seat(&survey, team, alone, scratch(scratch_floats(&survey.options, alone) * sizeof(float)));
 }
 
 static ssize_t shot_bytes(void) { return steps_of(&survey.options) * survey.options.width * sizeof(float); }

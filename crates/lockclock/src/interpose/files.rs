@@ -39,6 +39,7 @@ staged! { (), hear() =>
 
 /// What a rank reads from a `signalfd` is filtered too. Its waits for descriptors are not seen.
 #[unsafe(no_mangle)]
+#[inline(never)]
 unsafe extern "C" fn read(fd: c_int, buffer: *mut c_void, count: usize) -> isize {
     let real = next!(fn read(c_int, *mut c_void, usize) -> isize);
     // SAFETY: the caller owes libc a buffer of that length.

@@ -63,6 +63,7 @@ macro_rules! staged {
     };
     (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty, $before:expr, $after:expr) => {
         #[unsafe(no_mangle)]
+        #[inline(never)]
         #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
         unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
             use $crate::interpose::Use::*;

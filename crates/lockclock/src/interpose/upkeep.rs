@@ -75,6 +75,7 @@ unsafe extern "C" fn madvise(start: *mut c_void, length: usize, advice: c_int) -
 
 /// Daemons close all that they have inherited.
 #[unsafe(no_mangle)]
+#[inline(never)]
 unsafe extern "C" fn close(file: c_int) -> c_int {
     if is_runtimes(file) && is_ranks_own() {
         return super::fail(libc::EBADF);

@@ -21,6 +21,7 @@ macro_rules! interposers {
         ($($parameter:ident: $type:ty),* $(,)?) [$($result:ty)?] [$($real:ident)?] [$($is_ours:expr)?] $body:expr
     )) => {
         #[unsafe(no_mangle)]
+        #[inline(never)]
         #[allow(unused, clippy::macro_metavars_in_unsafe, reason = "a line uses what it needs")]
         pub unsafe extern "C" fn $name($($parameter: $type),*) $(-> $result)? {
             let find_real = || lockclock::next!(fn $name($($type),*) $(-> $result)?);

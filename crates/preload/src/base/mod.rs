@@ -24,6 +24,7 @@ pub mod locales;
 pub mod neighbours;
 pub mod outer_sections;
 pub mod own_addresses;
+pub mod own_calls;
 pub mod patience;
 pub mod program;
 pub mod provisos;

@@ -140,6 +140,6 @@ pub fn hide_from_children() {
 pub fn close_missing_input() {
     if std::env::var_os(lockclock_sys::process::NO_INPUT_VARIABLE).is_some() {
         // SAFETY: nothing owns that descriptor.
-        unsafe { libc::close(libc::STDIN_FILENO) };
+        super::own_calls::for_program(|| unsafe { libc::close(libc::STDIN_FILENO) });
     }
 }

@@ -9,7 +9,7 @@ use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{
     Main, Program, Strings, close_missing_input, environ, hide_from_children, program, strings,
 };
-use crate::base::{arenas, clock, complaints, cores, layout, rights, stack, stop, thread_flag};
+use crate::base::{arenas, clock, complaints, cores, layout, own_calls, rights, stack, stop, thread_flag};
 use crate::remote::descriptors;
 use crate::services::mappings::{signs, transfers, unseen};
 use crate::services::{output, streams};
@@ -56,8 +56,8 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     lockclock_sys::address_space::lift_limits();
     runtime::on_exhaustion(rights::blame_limit_on_memory);
     image::bypass_stubs();
+    own_calls::keep_apart();
     thread_flag::keep_libcs_private();
-    descriptors::keep_runtimes_closes_here();
     checkpoint::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {

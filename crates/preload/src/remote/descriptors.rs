@@ -9,9 +9,9 @@
 
 use super::identity::status;
 use crate::base::commons::{Place, Record};
-use crate::base::context::{Flag, MAIN, Solo, in_program, me};
+use crate::base::context::{Flag, MAIN, Solo, me};
+use crate::base::stop;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::base::{image, stop};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -74,22 +74,6 @@ pub fn is_own(number: c_int) -> bool {
 
 pub fn is_open(number: c_int) -> bool {
     fcntl_getfd(borrow(number)).is_ok()
-}
-
-/// Keeps this library's `close` of a descriptor of its own from being taken for the program's, and carried to the worker that has that number.
-/// Such a descriptor comes of a raw `open`, which is not seen, and may be dropped while the program's thread is outside the runtime.
-///
-/// The process must have only this thread.
-pub fn keep_runtimes_closes_here() {
-    unsafe extern "C" fn close(number: c_int) -> c_int {
-        // SAFETY: our caller has promised what libc's function asks.
-        let close = || unsafe { lockclock::next!(fn close(c_int) -> c_int)(number) };
-        if in_program() && !is_own(number) && is_open(number) { runtime::privately(close) } else { close() }
-    }
-    let ours =
-        image::objects().into_iter().find(image::Object::is_this_library).expect("this code is loaded");
-    // SAFETY: it closes as libc's does, and the stand-in that it passes by does more only in ranks.
-    unsafe { ours.rebind(|name| (name == c"close").then_some((close as *const ()).addr())) };
 }
 
 /// The worker that has this number, if that is another.

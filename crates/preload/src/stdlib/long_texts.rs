@@ -71,7 +71,8 @@ pub fn write(text: &[u8], descriptor: c_int) -> c_int {
     let mut rest = text;
     while !rest.is_empty() {
         // SAFETY: it is given that many bytes.
-        match usize::try_from(unsafe { libc::write(descriptor, rest.as_ptr().cast(), rest.len()) }) {
+        let write = || unsafe { libc::write(descriptor, rest.as_ptr().cast(), rest.len()) };
+        match usize::try_from(crate::base::own_calls::for_program(write)) {
             Ok(count) => rest = &rest[count..],
             Err(_) => return -1,
         }

@@ -42,6 +42,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
             "has a library that starts a thread, or uses lockclock, as soon as it is loaded; no checkpoint can keep that"
         ));
     }
+    crate::base::own_calls::keep_apart();
     super::greet();
     runtime::welcome();
     hide_from_children();

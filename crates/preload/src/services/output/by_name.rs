@@ -6,6 +6,7 @@
 
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::errors::last_error;
+use crate::base::own_calls::for_program;
 use crate::base::system_call::borrow;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors::{is_own, number_by_name};
@@ -116,7 +117,7 @@ pub unsafe fn after_open(result: c_int, path: *const c_char, flags: c_int) -> c_
     // SAFETY: the kernel has found a C string there, and `fcntl` is given only numbers.
     unsafe {
         duplication(CStr::from_ptr(path), flags)
-            .map_or(result, |(number, command)| libc::fcntl(number, command, 0))
+            .map_or(result, |(number, command)| for_program(|| libc::fcntl(number, command, 0)))
     }
 }
 
@@ -137,7 +138,7 @@ pub unsafe fn after_fopen(stream: *mut FILE, path: *const c_char, mode: *const c
         };
         let stream = libc::fdopen(number, mode);
         if stream.is_null() {
-            libc::close(number);
+            for_program(|| libc::close(number));
         }
         stream
     }
