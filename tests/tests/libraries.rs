@@ -149,11 +149,15 @@ fn openblas_is_known_under_the_name_of_any_blas() {
 
 #[test]
 fn an_archive_of_that_name_is_trusted_only_if_it_is_no_other_makers() {
-    for (maker, verdict) in [("blas", "trusted"), ("openblas-openmp", "unknown"), ("blis-serial", "unknown")]
-    {
+    for (maker, symbol, verdict) in [
+        ("blas", "dgemm_", "trusted"),
+        ("blas", "dot", "unknown"),
+        ("openblas-openmp", "dgemm_", "unknown"),
+        ("blis-serial", "dgemm_", "unknown"),
+    ] {
         let script = format!(
-            "mkdir {maker}; echo 'int dot(void) {{ return 0; }}' | cc -c -xc - -o dot.o; ar rc {maker}/libblas.a dot.o
-            ln -s {maker}/libblas.a; echo 'int dot(void); int main(void) {{ return dot(); }}' > user.c
+            "mkdir {maker}; echo 'int {symbol}(void) {{ return 0; }}' | cc -c -xc - -o dot.o; ar rc {maker}/libblas.a dot.o
+            ln -s {maker}/libblas.a; echo 'int {symbol}(void); int main(void) {{ return {symbol}(); }}' > user.c
             ./lockclock cc user.c libblas.a; ./lockclock doctor ./a.out"
         );
         let said = Sandbox::new().shell(&script).finish().success();

@@ -569,24 +569,6 @@ fn a_rust_rank_that_counts_by_an_atomic_in_a_region_is_stopped() {
 }
 
 #[test]
-fn so_is_one_whose_atomic_finds_its_page_open() {
-    let sandbox = Sandbox::new();
-    sandbox.install("examples/claims_in_rust");
-    for mode in ["stop", "continue", "restart"] {
-        let run = |way| {
-            sandbox.run(&format!(
-                "run --ranks 3 --on-failure {mode} --failure-timeout 1h -- ./claims_in_rust {way} {mode}"
-            ))
-        };
-        assert_eq!(run("load").success(), "40 120\n".repeat(3), "under {mode}");
-        for job in ["swap", "add"].map(run) {
-            assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "under {mode}: {job:?}");
-            assert!(job.stderr.contains("atomic instruction on a region"), "{job:?}");
-        }
-    }
-}
-
-#[test]
 fn a_timed_lock_takes_a_free_mutex_however_long_its_publication_lasts() {
     let options = "--nodes 3 --ranks 2 --link 1ms,20M --on-failure continue --failure-timeout 1h";
     run(

@@ -4,6 +4,7 @@ use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, installed,
 use std::fs;
 
 const PYTHON: &str = "/usr/bin/python3";
+const DOUBTS: &str = "tests/programs/trust/doubts.c";
 const PLUGIN: &str = "tests/programs/trust/plugin.c";
 const CALLER: &str = "tests/programs/trust/caller.c";
 const SHARED: &[&str] = &["-shared", "-fPIC"];
@@ -147,6 +148,13 @@ fn a_pointer_to_a_trusted_copy_of_an_inline_function_makes_the_job_strict_only_i
     assert_not_strict(run(&["-DREAD=read_flag"]));
     assert_strict(run(&["-DREAD=opaque(read_flag)"]), "_Z9read_flagRSt6atomicIiE");
     assert_strict(run(&["-DREAD=in_data", "-DIN_DATA=relay"]), "_Z5relayRSt6atomicIiE");
+
+    let offering = sandbox.compile_plain(source, &[SHARED, &["-DTRUSTED", "-DOFFERS"]].concat());
+    fs::rename(offering, sandbox.path("libtrusted.so")).unwrap();
+    assert_strict(run(&["-DREAD=read_flag"]), "_Z6thricei");
+    for name in ["_Z6thricei", "inlines-of-libtrusted.so"] {
+        assert_not_strict(sandbox.run(&format!("run --trust libtrusted.so,{name} -- ./inline_copies")));
+    }
 }
 
 #[test]
@@ -162,20 +170,85 @@ fn trusted_generated_code_loses_no_atomic_addition() {
 }
 
 #[test]
-fn nor_one_that_is_added_to_a_page_that_has_run_and_data_there_does_no_harm() {
+fn nor_one_that_is_added_to_a_page_that_has_run_and_variables_there_make_the_job_strict() {
     let sandbox = Sandbox::new();
     sandbox.compile_marked("tests/programs/trust/generated_later.c", &[]);
     for way in ["store", "read", "data"] {
         let job = sandbox.run(&format!(
             "run --trust jit --on-failure stop --failure-timeout 1h -- ./generated_later {way}"
         ));
-        assert_eq!(
-            job.stderr.contains("generated code has an atomic instruction"),
-            way != "data",
-            "{way}: {job:?}"
-        );
+        let reason = if way == "data" { "shares a page with variables" } else { "has an atomic instruction" };
+        assert!(job.stderr.contains(&format!("generated code {reason}")), "{way}: {job:?}");
         assert_eq!(job.success(), "30\n", "{way}");
     }
+}
+
+#[test]
+fn trusted_generated_code_is_searched_past_data_and_is_not_strict_without_atomics() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(DOUBTS, &[]);
+    assert_not_strict(sandbox.run("run --trust jit -- ./doubts generate_plain"));
+    for way in ["generate_lock_after_data", "generate_later_exchange"] {
+        let job = sandbox.run(&format!("run --trust jit -- ./doubts {way}"));
+        assert!(job.stderr.contains("generated code has an atomic instruction"), "{way}: {job:?}");
+        assert_eq!(job.success(), "done\n");
+    }
+}
+
+#[test]
+fn data_among_code_makes_the_job_strict_only_if_it_may_hide_an_atomic() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_plain(DOUBTS, &["-DTABLE=\"6, 6, 6, 6\""]);
+    assert_not_strict(sandbox.run("run --trust doubts -- ./doubts idle"));
+    sandbox.compile_plain(DOUBTS, &["-DTABLE=\"6, 0xf0, 0xff, 0x07, 0xc3\""]);
+    let job = sandbox.run("run --trust doubts -- ./doubts idle");
+    assert!(
+        job.stderr.contains("the job is strict") && job.stderr.contains("`--trust data-of-doubts`"),
+        "{job:?}"
+    );
+    assert_eq!(job.success(), "done\n");
+    assert_not_strict(sandbox.run("run --trust doubts,data-of-doubts -- ./doubts idle"));
+}
+
+#[test]
+fn a_program_that_writes_over_its_own_code_is_stopped_before_its_first_thread() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(DOUBTS, &[]);
+    let job = sandbox.run("run -- ./doubts rewrite");
+    assert!(job.stderr.contains("doubts writable") && job.stderr.contains("`--trust jit`"), "{job:?}");
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""));
+    assert_not_strict(sandbox.run("run --trust jit -- ./doubts rewrite"));
+}
+
+#[test]
+fn a_file_may_be_mapped_to_write_code_and_to_run_it_only_in_turn() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(DOUBTS, &[]);
+    assert_not_strict(sandbox.run("run -- ./doubts map_in_turn"));
+    for way in ["map_writable_first", "map_executable_first"] {
+        let job = sandbox.run(&format!("run -- ./doubts {way}"));
+        assert!(job.stderr.contains("the executable mapping would not show the stores"), "{way}: {job:?}");
+        assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""));
+    }
+}
+
+#[test]
+fn a_rank_is_refused_an_unknown_library_that_a_plugin_needs_if_that_could_find_a_region() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(DOUBTS, &["-DRANK", "-llockclock"]);
+    let run = |body: &str| {
+        let script = format!(
+            "echo 'int lockclock_rank(void), it; __attribute__((constructor)) void begin(void) {{ {body}; }}' |
+                 cc -shared -fPIC -xc - -o libneeded.so
+             echo 'int unused;' | ./lockclock cc -shared -fPIC -xc - -o libplugin.so -Wl,--no-as-needed,-rpath,$PWD -L. -lneeded"
+        );
+        sandbox.shell(&script).finish().success();
+        sandbox.run("run --ranks 2 -- ./doubts load")
+    };
+    assert_eq!(run("it = 1").success(), "done\n".repeat(2));
+    let job = run("it = lockclock_rank()");
+    assert!(job.stderr.contains("libneeded.so is neither marked nor trusted"), "{job:?}");
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""));
 }
 
 /// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.

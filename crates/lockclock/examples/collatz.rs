@@ -2,12 +2,11 @@
 //!
 //! It has no handling of failure, and needs none with `--on-failure restart`.
 
-use lockclock::Mutex;
-use zerocopy::FromBytes;
+use lockclock::{Mutex, Shareable};
 
 const BATCH: u64 = 100_000;
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 struct Search {
     next_batch: u64,
     batches_done: u64,

@@ -1,17 +1,16 @@
 //! Rank 0 deals out numbers through one slot, and the others add them up: `lockclock run --ranks 4 -- queue`.
 
-use lockclock::{Condvar, Mutex};
-use zerocopy::FromBytes;
+use lockclock::{Condvar, Mutex, Shareable};
 
 const LAST: u64 = 100;
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 struct Queue {
     state: Mutex<State>,
     changed: Condvar,
 }
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 struct State {
     offered: u64,
     taken: u64,

@@ -1,9 +1,8 @@
 //! Barriers, for all ranks or for some.
 
-use crate::{Error, runtime};
+use crate::{Error, Shareable, runtime};
 use lockclock_protocol::call::{self, Answer, Call, Question};
 use std::cell::Cell;
-use zerocopy::FromBytes;
 
 /// Waits for all living ranks. Afterwards this rank sees all that any of them wrote or saved before.
 ///
@@ -14,7 +13,7 @@ pub fn barrier() -> Result<(), Error> {
 }
 
 /// A barrier in shared memory, for some of the ranks.
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 pub struct Barrier(Cell<u64>);
 

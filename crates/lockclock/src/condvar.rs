@@ -1,19 +1,18 @@
 //! Condition variables in shared memory.
 
-use crate::{Error, MutexGuard, RawMutex, runtime};
+use crate::{Error, MutexGuard, RawMutex, Shareable, runtime};
 use lockclock_protocol::CondId;
 use lockclock_protocol::call::Call;
 use lockclock_sys::futex::Deadline;
 use std::cell::Cell;
 use std::time::Duration;
-use zerocopy::FromBytes;
 
 /// A condition variable. No wake-up is lost, and none is spurious unless a machine or a rank failed.
 ///
 /// ```no_run
 #[doc = include_str!("../examples/queue.rs")]
 /// ```
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 pub struct Condvar(Cell<u64>);
 

@@ -12,6 +12,9 @@
 //! A rank has one thread that uses shared memory, which is why none of these types is `Sync`. Regions can
 //! be read from and written to files and sockets like any other memory.
 
+// For what `derive(Shareable)` writes.
+extern crate self as lockclock;
+
 mod barrier;
 mod condvar;
 mod heap;
@@ -24,13 +27,16 @@ mod mutex;
 mod panics;
 mod region;
 pub mod runtime;
+mod shareable;
 
 pub use barrier::{Barrier, barrier};
 pub use condvar::Condvar;
 pub use heap::Heap;
+pub use lockclock_derive::Shareable;
 pub use lockclock_protocol::call::Refusal as Error;
 pub use mutex::{Mutex, MutexGuard, RawMutex};
 pub use region::{mark_scratch, region, scratch, shared, shared_slice};
+pub use shareable::Shareable;
 
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};

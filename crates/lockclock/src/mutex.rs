@@ -1,14 +1,13 @@
 //! Mutexes in shared memory.
 
 use crate::panics::Moment;
-use crate::{Error, runtime};
+use crate::{Error, Shareable, runtime};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_sys::futex::Deadline;
 use std::cell::{Cell, UnsafeCell};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
-use zerocopy::FromBytes;
 
 /// A mutex that guards whatever is written while it is held, wherever in shared memory that lies.
 ///
@@ -16,7 +15,7 @@ use zerocopy::FromBytes;
 ///
 /// A rank that exits while it holds one has its section discarded. If part of that has been saved, as by a barrier within it, the
 /// mutex stays locked, and a rank that would wait for it for ever is stopped.
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 pub struct RawMutex(Cell<u64>);
 
@@ -86,7 +85,7 @@ impl RawMutex {
 ///
 /// There is no poisoning. If a rank dies in its critical section, the next one finds the value as the last
 /// finished section left it.
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 pub struct Mutex<T> {
     pub(crate) raw: RawMutex,

@@ -1,12 +1,11 @@
 //! Named regions, as bytes and as typed values.
 
-use crate::{Error, runtime};
+use crate::{Error, Shareable, runtime};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::ptr::NonNull;
-use zerocopy::FromBytes;
 
 /// The region called `name`: zeroed at first, aligned to a page, and at the same address in every rank.
 ///
@@ -55,29 +54,25 @@ fn address(question: Question) -> Result<NonNull<u8>, Error> {
 /// The [`region`] called `name`, as one `T` whose bytes are zero at first.
 ///
 /// Put what changes in a [`Mutex`](crate::Mutex), or in a [`Cell`](std::cell::Cell) if barriers order it.
-/// Atomics do not work between ranks. An update of one outside a section stops the rank, and if `T` names an atomic type,
-/// all of the program's own take microseconds from then on, so that none is missed.
+/// Atomics do not work between ranks, and so are not [`Shareable`](trait@Shareable).
 ///
 /// # Errors
 /// As for [`region`].
 ///
 /// # Panics
 /// If this rank has asked for the same region as another type.
-pub fn shared<T: FromBytes + 'static>(name: &str) -> Result<&'static T, Error> {
+pub fn shared<T: Shareable + 'static>(name: &str) -> Result<&'static T, Error> {
     Ok(&shared_slice(name, 1)?[0])
 }
 
 /// Like [`shared`], for `len` values side by side.
-pub fn shared_slice<T: FromBytes + 'static>(name: &str, len: usize) -> Result<&'static [T], Error> {
+pub fn shared_slice<T: Shareable + 'static>(name: &str, len: usize) -> Result<&'static [T], Error> {
     static TYPES: std::sync::Mutex<BTreeMap<usize, TypeId>> = std::sync::Mutex::new(BTreeMap::new());
     const { assert!(align_of::<T>() <= PAGE_SIZE) };
 
     let start = region(name, size_of::<T>().checked_mul(len).ok_or(Error::NoSpace)?)?;
     let first = *TYPES.lock().expect("never poisoned").entry(start.addr().get()).or_insert(TypeId::of::<T>());
     assert!(first == TypeId::of::<T>(), "the region {name:?} was asked for as two different types");
-    if std::any::type_name::<T>().contains("::atomic::Atomic") {
-        runtime::watch_atomics();
-    }
     // SAFETY: the region is aligned, long enough and never unmapped; any bytes are a valid `T`; and this
     // process refers to it as no other type.
     Ok(unsafe { std::slice::from_raw_parts(start.as_ptr().cast(), len) })

@@ -3,7 +3,9 @@
 use crate::names::{file_name, python_package};
 use crate::note::{self, Unmarked};
 use crate::policy::{GENERATED, Policy, Sharing};
-use crate::trusted;
+use crate::trusted::{self, Symbols};
+use object::read::elf::ElfFile64;
+use object::{LittleEndian, Object, ObjectSymbol, ReadRef};
 use std::fmt;
 
 /// The most names that one line offers to `--trust`.
@@ -25,6 +27,8 @@ pub enum Class {
     Marked,
     /// It has none that the runtime needs to see, for this reason.
     Trusted(String),
+    /// The same, but only the user says so, of all of it or of a part. Nobody has read it for what the runtime could miss.
+    Vouched(String),
     /// It may use plain loads and stores.
     Unknown(Unknown),
 }
@@ -43,39 +47,75 @@ pub enum Unknown {
         /// The function.
         symbol: String,
     },
+    /// The file at this path has bytes among its code that may be data, or an atomic instruction that only a computed jump reaches.
+    HiddenAtomic(String),
     /// What the program has generated.
     Generated,
     /// The same, if it is trusted, but has an atomic instruction. Those are trapped only in files.
     GeneratedAtomic,
+    /// Or may get one unseen, since its page must allow stores while it runs.
+    GeneratedAmongData,
 }
 
-/// Classifies a file by its [verdict](crate::note::verdict) and its `path`. An executable has an `alias` if it was run by way of a link.
+/// The name by which `--trust` says that a file's doubtful bytes are data.
+pub fn name_for_data(path: &str) -> String {
+    format!("data-of-{}", own_name(path))
+}
+
+/// The name by which it vouches for all of a file's inline functions, whoever calls them.
+pub fn name_for_inlines(path: &str) -> String {
+    format!("inlines-of-{}", own_name(path))
+}
+
+fn own_name(path: &str) -> String {
+    python_package(path)
+        .map_or_else(|| String::from_utf8_lossy(file_name(path.as_bytes())).into(), String::from)
+}
+
+/// Does [`classify`] for a file that is not loaded.
+pub fn classify_file<'a>(
+    path: &str,
+    alias: Option<&str>,
+    file: impl ReadRef<'a>,
+    policy: &Policy,
+    sharing: Sharing,
+) -> Class {
+    let symbols: Symbols = &|test| {
+        ElfFile64::<LittleEndian, _>::parse(file).is_ok_and(|file| {
+            file.dynamic_symbols().any(|it| it.name_bytes().is_ok_and(|name| test(name, !it.is_undefined())))
+        })
+    };
+    classify(path, alias, note::verdict(file), symbols, policy, sharing)
+}
+
+/// Classifies a file by its [verdict](crate::note::verdict), its `path` and its `symbols`. An executable has an `alias` if it was run by way of a link.
 pub fn classify(
     path: &str,
     alias: Option<&str>,
     mut verdict: Option<Vec<Unmarked>>,
+    symbols: Symbols,
     policy: &Policy,
     sharing: Sharing,
 ) -> Class {
-    let reason =
-        |path: &str| trusted::reason(path, sharing).or(policy.trusts(path).then_some("--trust names it"));
     if let (Some(parts), Sharing::Regions) = (&mut verdict, sharing) {
         parts.retain(|part| !is_crates(part));
     }
     if verdict.as_ref().is_some_and(Vec::is_empty) {
         return Class::Marked;
-    } else if let Some(reason) =
-        reason(path).or_else(|| alias.filter(|it| policy.trusts(it)).and_then(reason))
-    {
+    } else if let Some(reason) = trusted::reason(path, Some(symbols), sharing) {
         return Class::Trusted(reason.into());
+    } else if policy.trusts(path) || alias.is_some_and(|it| policy.trusts(it)) {
+        return Class::Vouched("--trust names it".into());
     }
+    let is_listed = |part: &Unmarked| trusted::reason(&part.input, None, sharing).is_some();
     let Some(parts) = verdict else { return Class::Unknown(Unknown::File(path.into())) };
     let (known, unknown): (Vec<_>, Vec<_>) =
-        parts.into_iter().partition(|part| reason(&part.input).is_some());
+        parts.into_iter().partition(|part| is_listed(part) || policy.trusts(&part.input));
     if !unknown.is_empty() {
         return Class::Unknown(Unknown::Parts(path.into(), unknown));
     }
-    Class::Trusted(format!("all of it is marked but the trusted {}", inputs(&known).join(", ")))
+    let reason = format!("all of it is marked but the trusted {}", inputs(&known).join(", "));
+    if known.iter().all(is_listed) { Class::Trusted(reason) } else { Class::Vouched(reason) }
 }
 
 fn inputs(parts: &[Unmarked]) -> Vec<&str> {
@@ -92,6 +132,10 @@ impl fmt::Display for Unknown {
             Self::InlineCopy { path, symbol } => {
                 write!(text, "{path} gives marked code its unmarked copy of the inline function {symbol}")
             }
+            Self::HiddenAtomic(path) => {
+                write!(text, "{path} has data among its code that may hide an atomic instruction")
+            }
+            Self::GeneratedAmongData => write!(text, "generated code shares a page with variables"),
             Self::Generated => write!(text, "generated code is neither marked nor trusted"),
             Self::GeneratedAtomic => write!(text, "generated code has an atomic instruction"),
             Self::Parts(path, parts) => {
@@ -124,14 +168,24 @@ impl Unknown {
 
     /// What the user can do about it.
     pub fn remedies(&self) -> String {
-        let own_name = |path: &str| {
-            python_package(path)
-                .map_or_else(|| String::from_utf8_lossy(file_name(path.as_bytes())).into(), String::from)
-        };
         let (rebuild, name) = match self {
             Self::Generated => ("compile it ahead of time", GENERATED.into()),
-            Self::GeneratedAtomic => return "compile it ahead of time with `lockclock cc`".into(),
-            Self::InlineCopy { symbol, .. } => ("rebuild it", symbol.clone()),
+            Self::GeneratedAtomic | Self::GeneratedAmongData => {
+                return "compile it ahead of time with `lockclock cc`".into();
+            }
+            Self::HiddenAtomic(path) => {
+                let name = name_for_data(path);
+                return format!(
+                    "move the data to a section of its own, or give `--trust {name}` if it hides none"
+                );
+            }
+            Self::InlineCopy { path, symbol } => {
+                return format!(
+                    "rebuild it with `lockclock cc`, or give `--trust {symbol}` if that has no atomic load or store, or `--trust {}` \
+                     if none of them has",
+                    name_for_inlines(path)
+                );
+            }
             Self::Parts(_, parts) if parts.len() <= MAX_NAMES => ("rebuild it", inputs(parts).join(",")),
             Self::File(path) | Self::Parts(path, _) => ("rebuild it", own_name(path)),
         };
@@ -150,7 +204,7 @@ mod tests {
         let part = |&input: &&str| Unmarked { input: input.into(), reason: "is plain".into() };
         let verdict = inputs.map(|inputs| inputs.iter().map(part).collect());
         let sharing = Sharing::Everything { mutexes_publish: true };
-        classify("/bin/solver", Some("./link"), verdict, &Policy::new(false, [trusted]), sharing)
+        classify("/bin/solver", Some("./link"), verdict, &|_| false, &Policy::new(false, [trusted]), sharing)
     }
 
     #[test]
@@ -163,7 +217,7 @@ mod tests {
     fn a_file_is_trusted_as_a_whole_or_in_all_its_unmarked_parts() {
         for trusted in ["solver", "link", "a.o", "all"] {
             assert!(
-                matches!(class_of(Some(&["libfftw3.a", "a.o"]), trusted), Class::Trusted(_)),
+                matches!(class_of(Some(&["libfftw3.a", "a.o"]), trusted), Class::Vouched(_)),
                 "{trusted}"
             );
         }

@@ -58,7 +58,7 @@ impl Policy {
     }
 
     /// Whether the user vouches for this file. Folders do not count, and nor does a library's version.
-    pub(crate) fn trusts(&self, path: &str) -> bool {
+    pub fn trusts(&self, path: &str) -> bool {
         let (own_name, own_stem) = (file_name(path.as_bytes()), stem(path.as_bytes()));
         let is_library = |name: &[u8]| name.ends_with(b".a") || name.windows(3).any(|part| part == b".so");
         self.names.iter().filter(|&name| name != GENERATED).any(|name| {

@@ -1,9 +1,10 @@
-//! Each rank counts by an atomic in a region. With an argument it holds a mutex meanwhile.
+//! Each rank counts by an atomic in a region, which only unsafe code can have. With an argument it holds a mutex meanwhile.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 fn main() -> Result<(), lockclock::Error> {
-    let counter: &AtomicU64 = lockclock::shared("counter")?;
+    // SAFETY: the region is aligned, long enough and never unmapped.
+    let counter = unsafe { AtomicU64::from_ptr(lockclock::region("counter", 8)?.as_ptr().cast()) };
     let mutex: &lockclock::Mutex<u64> = lockclock::shared("mutex")?;
     let guard = std::env::args().nth(1).map(|_| mutex.lock());
     counter.fetch_add(1, SeqCst);

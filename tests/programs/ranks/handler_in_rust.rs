@@ -1,6 +1,6 @@
-//! Ranks count in a region's atomic under a mutex. Their handler sets a private flag, and blocks all signals.
+//! Ranks count in a region under a mutex. Their handler sets a private flag, and blocks all signals.
 use lockclock::{Mutex, barrier, shared};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 
 const SIGUSR1: i32 = 10;
@@ -28,12 +28,10 @@ fn main() {
     sigfillset(&mut action.mask);
     FLAG.store(false, SeqCst);
     sigaction(SIGUSR1, &action, None);
-    let (count, mutex) = (shared::<AtomicUsize>("count").unwrap(), shared::<Mutex<u8>>("mutex").unwrap());
-    let guard = mutex.lock();
-    count.fetch_add(1, SeqCst);
-    drop(guard);
+    let count = shared::<Mutex<usize>>("count").unwrap();
+    *count.lock() += 1;
     raise(SIGUSR1);
     barrier().unwrap();
-    let is_right = FLAG.load(SeqCst) && count.load(SeqCst) == 2;
+    let is_right = FLAG.load(SeqCst) && *count.lock() == 2;
     println!("{} flag and count", if is_right { "RIGHT" } else { "WRONG" });
 }

@@ -157,7 +157,7 @@ static void *sync_and_die(void *unused) {
 static void half_synced(void) {
     int file = open("bank.txt", O_RDWR | O_CREAT | O_TRUNC, 0600);
     CHECK(write(file, "1", 1) == 1);
-    volatile char *on_disk = mmap(NULL, 1, PROT_READ | PROT_EXEC, MAP_SHARED, file, 0);
+    volatile char *on_disk = mmap(NULL, 1, PROT_READ | PROT_EXEC, MAP_PRIVATE, file, 0);
     mapping = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     CHECK(pthread_join(start(sync_and_die, NULL), NULL) == EOWNERDEAD);
     CHECK(mapping[0] == '1' && on_disk[0] == '1');

@@ -17,7 +17,7 @@ static int mains_file;
 
 static int open_file(void) { return open("mapped.bin", O_RDWR | O_CREAT, 0600); }
 static volatile unsigned char *map(int access) { return mmap(NULL, PAGE, access, MAP_SHARED, open_file(), 0); }
-static volatile unsigned char *watch(void) { return map(PROT_READ | PROT_EXEC); }
+static volatile unsigned char *watch(void) { return mmap(NULL, PAGE, PROT_READ | PROT_EXEC, MAP_PRIVATE, open_file(), 0); }
 static void write_back(void) { CHECK(msync((void *)mapping, PAGE, MS_ASYNC) == 0); }
 
 static void *sync_in_section(void *number) {

@@ -11,6 +11,11 @@ INLINE int twice(int number) { return 2 * number; }
 int one(), hand_over();
 
 #if defined TRUSTED
+#ifdef OFFERS
+INLINE int thrice(int number) { return 3 * number; }
+auto *default_callback() { return thrice; }
+#endif
+
 int one() {
     std::atomic<int> own{1};
     return twice(relay(own)) - 1;

@@ -3,7 +3,7 @@
 use crate::launch::preflight;
 use crate::terminal;
 use anyhow::{Context, bail};
-use lockclock_marking::class::{Class, classify, is_crates};
+use lockclock_marking::class::{Class, classify_file, is_crates};
 use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_node::program::{Linked, find_program, linked_libraries};
@@ -25,8 +25,13 @@ pub fn examine(name: &OsStr, policy: &Policy, sharing: Sharing) -> anyhow::Resul
     let class_of = |path: &Path| {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         let alias = found.to_str().filter(|_| path == executable);
-        let verdict = note::verdict(&object::ReadCache::new(file));
-        anyhow::Ok(classify(&path.to_string_lossy(), alias, verdict, policy, sharing))
+        anyhow::Ok(classify_file(
+            &path.to_string_lossy(),
+            alias,
+            &object::ReadCache::new(file),
+            policy,
+            sharing,
+        ))
     };
     let files = [vec![executable.clone()], libraries_of(&executable)?].concat();
     let classes = files.iter().map(|path| class_of(path)).collect::<anyhow::Result<Vec<_>>>()?;
@@ -60,7 +65,9 @@ fn libraries_of(executable: &Path) -> anyhow::Result<Vec<PathBuf>> {
 fn describe(path: &Path, class: &Class) -> String {
     match class {
         Class::Marked => format!("  marked   {}\n", path.display()),
-        Class::Trusted(reason) => format!("  trusted  {}: {reason}\n", path.display()),
+        Class::Trusted(reason) | Class::Vouched(reason) => {
+            format!("  trusted  {}: {reason}\n", path.display())
+        }
         Class::Unknown(code) => {
             let parts =
                 code.parts().iter().map(|part| format!("           {} {}\n", part.input, part.reason));

@@ -2,8 +2,7 @@
 
 use crate::terminal::Refused;
 use anyhow::{Context, bail, ensure};
-use lockclock_marking::class::{Class, classify};
-use lockclock_marking::note;
+use lockclock_marking::class::{Class, classify_file};
 use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_node::program::find_program;
 use lockclock_protocol::job::OnFailure;
@@ -106,10 +105,10 @@ pub fn refuse_unknown_ranks(path: &Path, policy: &Policy) -> anyhow::Result<()> 
     let Ok(bytes) = std::fs::read(path) else { return Ok(()) };
     if Program::parse(&*bytes)
         .is_ok_and(|program| imports(&program).any(|import| import == "lockclock_region"))
-        && let Class::Unknown(code) = classify(
+        && let Class::Unknown(code) = classify_file(
             &path.canonicalize()?.to_string_lossy(),
             path.to_str(),
-            note::verdict(&*bytes),
+            &*bytes,
             policy,
             Sharing::Regions,
         )

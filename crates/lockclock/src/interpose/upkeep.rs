@@ -6,9 +6,10 @@ use crate::runtime;
 use libc::{c_int, c_uint, c_void};
 use lockclock_protocol::job::Mode;
 use lockclock_sys::descriptor::{FIRST_PRIVATE, is_runtimes};
+use std::ops::Range;
 use std::sync::OnceLock;
 
-static ON_NEW_CODE: OnceLock<fn()> = OnceLock::new();
+static ON_NEW_CODE: OnceLock<fn(Range<usize>)> = OnceLock::new();
 
 /// A threads program's system calls are trapped, and dealt with there.
 fn is_ranks_own() -> bool {
@@ -27,8 +28,8 @@ pub fn refuse(call: &str) -> ! {
     ))
 }
 
-/// Has `see_to` run whenever a rank's program has made memory executable.
-pub fn on_new_code(see_to: fn()) {
+/// Has `see_to` run whenever a rank's program has made memory executable. It is given the addresses, if they were mapped before.
+pub fn on_new_code(see_to: fn(Range<usize>)) {
     ON_NEW_CODE.get_or_init(|| see_to);
 }
 
@@ -38,9 +39,9 @@ pub fn makes_code(access: c_int) -> bool {
 }
 
 /// Has `call` give private memory this `access`.
-pub fn granting<T>(access: c_int, call: impl FnOnce() -> T) -> T {
+pub fn granting<T>(access: c_int, mapped: Range<usize>, call: impl FnOnce() -> T) -> T {
     let result = call();
-    ON_NEW_CODE.get().filter(|_| makes_code(access)).inspect(|see_to| see_to());
+    ON_NEW_CODE.get().filter(|_| makes_code(access)).inspect(|see_to| see_to(mapped));
     result
 }
 
@@ -49,7 +50,7 @@ pub fn granting<T>(access: c_int, call: impl FnOnce() -> T) -> T {
 unsafe extern "C" fn mprotect(start: *mut c_void, length: usize, access: c_int) -> c_int {
     match is_on_region(start, length) {
         // SAFETY: our caller has promised what libc's function asks.
-        false => granting(access, || unsafe {
+        false => granting(access, start.addr()..start.addr().saturating_add(length), || unsafe {
             next!(fn mprotect(*mut c_void, usize, c_int) -> c_int)(start, length, access)
         }),
         true if access == libc::PROT_READ | libc::PROT_WRITE => 0,

@@ -1,7 +1,8 @@
 //! Finds the code in stretches of a file that also hold data, as hand-written code does, and code without unwind tables may.
 //!
 //! A trap in a table of constants would spoil it. So decoding begins only at places that something leads to, and goes on for as
-//! long as what it finds is such as a compiler writes. It keeps only pieces that end as code does.
+//! long as what it finds is such as a compiler writes. It keeps only pieces that end as code does. What is left has no traps, so if
+//! an atomic can be read there, the file is [unknown](crate::trust).
 
 use super::code::{bytes, decoder};
 use iced_x86::{Code, FlowControl, Instruction, Mnemonic, OpKind, Register};
@@ -42,9 +43,20 @@ pub fn lead_of(instruction: &Instruction) -> Option<Lead> {
     }
 }
 
-/// The pieces of code within `stretches`, which are parts of a file's `code`.
+/// Whether code that begins with such an instruction can be read at any offset of `stretches`, which are parts of a file's `code`.
+pub fn may_hide(stretches: &RangeSet<usize>, code: &Range<usize>, is_such: fn(&Instruction) -> bool) -> bool {
+    stretches.iter().any(|stretch| {
+        // SAFETY: it is a part of the file's code. An instruction may run on into what is known.
+        let from = |start| unsafe { bytes(start..code.end) };
+        stretch.clone().any(|start| {
+            is_such(&decoder(from(start)).decode()) && !piece_at(from(start), code, true).is_empty()
+        })
+    })
+}
+
+/// The pieces of code within `stretches`, which are parts of a file's `code`. It takes them out of those.
 pub fn code_within(
-    mut stretches: RangeSet<usize>,
+    stretches: &mut RangeSet<usize>,
     code: &Range<usize>,
     leads: Vec<Lead>,
 ) -> Vec<Vec<Instruction>> {

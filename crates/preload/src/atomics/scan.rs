@@ -23,8 +23,17 @@ pub enum Kind {
     Other,
 }
 
-/// The addresses of all that have to trap.
-pub fn atomics_in(object: &Object) -> Vec<(usize, Kind)> {
+/// What a search of a file has found.
+#[derive(Default)]
+pub struct Atomics {
+    /// The addresses of all that have to trap.
+    pub sites: Vec<(usize, Kind)>,
+    /// Whether there may be another, in bytes that may just as well be data.
+    pub may_hide_more: bool,
+}
+
+pub fn atomics_in(object: &Object) -> Atomics {
+    let mut may_hide_more = false;
     let (functions, mut found) = (functions(object).unwrap_or_default(), Vec::new());
     let mut visit = |code: &[Instruction]| found.extend(atomics_among(code));
     for code in object.code() {
@@ -48,9 +57,10 @@ pub fn atomics_in(object: &Object) -> Vec<(usize, Kind)> {
             }
         }
         leads.retain(|&(Lead::Sure(place) | Lead::Possible(place))| stretches.contains(&place));
-        doubtful::code_within(stretches, &code, leads).iter().for_each(|piece| visit(piece));
+        doubtful::code_within(&mut stretches, &code, leads).iter().for_each(|piece| visit(piece));
+        may_hide_more = may_hide_more || doubtful::may_hide(&stretches, &code, is_read_modify_write);
     }
-    found
+    Atomics { sites: found, may_hide_more }
 }
 
 /// Some linkers put a file's constants in the segment of its code, after the function that ends that.

@@ -4,7 +4,7 @@
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
 use super::code::{bytes, decoder};
-use super::scan::{self, Kind};
+use super::scan::{self, Atomics, Kind};
 use super::unblocking;
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Definition, Object};
@@ -32,6 +32,7 @@ const LOCAL_FILES: [&str; 7] =
 pub struct Found {
     code: Range<usize>,
     is_local: bool,
+    may_hide_more: bool,
     /// A list of addresses and kinds in the shared heap, and its length.
     list: (usize, usize),
 }
@@ -47,10 +48,11 @@ pub fn watch() -> Vec<Found> {
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
         if FILES.with(|files| files.iter().all(|file| file.code != code)) {
-            let found = if is_local(&object) { Vec::new() } else { search(&object) };
+            let Atomics { sites: found, may_hide_more } =
+                if is_local(&object) { Atomics::default() } else { search(&object) };
             let is_local = is_local(&object) || object.is_python() && found.is_empty();
             let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
-            set_traps(Found { code, is_local, list: (list, found.len()) }, &found);
+            set_traps(Found { code, is_local, may_hide_more, list: (list, found.len()) }, &found);
         }
     }
     FILES.with(|files| files.clone())
@@ -66,12 +68,13 @@ pub fn watch_in_rank() -> bool {
         if FILES.with(|files| files.iter().all(|file| file.code != code)) {
             let is_local =
                 is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
-            let mut found = if is_local { Vec::new() } else { scan::atomics_in(&object) };
+            let Atomics { sites: mut found, may_hide_more } =
+                if is_local { Atomics::default() } else { scan::atomics_in(&object) };
             found.retain(|&(_, kind)| kind != Kind::Fence);
             if !found.is_empty() {
                 unblocking::in_all_threads();
             }
-            set_traps(Found { code, is_local, list: (0, 0) }, &found);
+            set_traps(Found { code, is_local, may_hide_more, list: (0, 0) }, &found);
         }
     }
     has_calls || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
@@ -138,15 +141,16 @@ fn is_local(object: &Object) -> bool {
 }
 
 /// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex.
-fn search(object: &Object) -> Vec<(usize, Kind)> {
+fn search(object: &Object) -> Atomics {
     let mut found = scan::atomics_in(object);
     if object.is_python() {
-        found.retain(|&(site, _)| !object.is_interpreter_at(site));
+        found.sites.retain(|&(site, _)| !object.is_interpreter_at(site));
     }
     found
 }
 
 fn set_traps(file: Found, found: &[(usize, Kind)]) {
+    crate::trust::note_search(file.code.start, file.may_hide_more);
     // The file's variables may lie between two segments of code, or nothing at all.
     let segments =
         runtime::privately(|| Vec::from_iter(image::around(file.code.start).iter().flat_map(Object::code)));

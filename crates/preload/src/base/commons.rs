@@ -29,6 +29,7 @@ pub enum Place {
     Attachments,
     MappedFiles,
     Windows,
+    ExecutableMappings,
     WindowAddresses,
     Arenas,
     LargeStacks,

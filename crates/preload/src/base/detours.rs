@@ -8,7 +8,6 @@
 use super::context::ProcessWide;
 use iced_x86::{Code, Decoder, DecoderOptions, Encoder, FlowControl, Instruction};
 use libc::{REG_RIP, ucontext_t};
-use lockclock::runtime::protect_code;
 use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous};
 use std::collections::BTreeMap;
@@ -163,4 +162,12 @@ pub fn pages() -> Vec<Range<usize>> {
 pub fn resume(context: &mut ucontext_t) -> bool {
     let place = &mut context.uc_mcontext.gregs[REG_RIP as usize];
     LAID.with(|laid| laid.copies.get(&(*place as usize)).map(|&copy| *place = copy as i64)).is_some()
+}
+
+/// Lets some code be read and run, and allows `more`.
+fn protect_code(code: &Range<usize>, more: MprotectFlags) -> Option<()> {
+    let (start, access) =
+        (code.start / PAGE_SIZE * PAGE_SIZE, MprotectFlags::READ | MprotectFlags::EXEC | more);
+    // SAFETY: it can be read and run all the while.
+    unsafe { rustix::mm::mprotect(start as _, code.end - start, access) }.ok()
 }

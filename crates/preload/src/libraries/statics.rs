@@ -343,6 +343,8 @@ interposers! {
         where in_program() => copied_text(real as usize, real(number, digits, point, sign));
     fn [l64a, getusershell, ttyname, ptsname, inet_ntoa, ether_ntoa, getlogin, getpass](argument: c_long) -> *mut c_char as real
         where in_program() => copied_text(real as usize, real(argument));
+    fn [inet_nsap_ntoa](length: c_int, address: usize, room: *mut c_char) -> *mut c_char as real
+        where in_program() && room.is_null() => copied_text(real as usize, real(length, address, room));
     fn [ctermid, cuserid, tmpnam](room: *mut c_char) -> *mut c_char as real
         where in_program() && room.is_null() => copied_text(real as usize, real(room));
 }

@@ -1,16 +1,17 @@
 //! Which of the loaded files are marked, trusted and unknown.
 
 use super::inline_copies;
-use crate::base::context::is_alone;
-use crate::base::image::{self, Object};
+use crate::base::context::{ProcessWide, is_alone};
+use crate::base::image::{self, Definition, Object};
 use crate::base::program::first_argument;
 use lockclock::runtime;
-use lockclock_marking::class::{Class, Unknown, classify};
-use lockclock_marking::note;
+use lockclock_marking::class::{Class, Unknown, classify, name_for_data, name_for_inlines};
 use lockclock_marking::policy::{Policy, Sharing};
+use lockclock_marking::{Symbols, note};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::job::{Consistency, Mode};
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -29,6 +30,14 @@ static EXECUTABLE: LazyLock<Class> = LazyLock::new(|| {
     class_at(path.strip_suffix(" (deleted)").unwrap_or(&path), Some(&alias), &image::objects()[0])
 });
 
+/// Where the code of each file begins that may have an atomic instruction without a trap.
+static HIDING_ATOMICS: ProcessWide<BTreeSet<usize>> = ProcessWide::new(BTreeSet::new());
+
+/// To be told what the search for atomics has left in doubt, in the file whose code begins there, before that file is surveyed.
+pub fn note_search(code: usize, may_hide_atomic: bool) {
+    HIDING_ATOMICS.with(|files| if may_hide_atomic { files.insert(code) } else { files.remove(&code) });
+}
+
 /// `--strict` and `--trust`. The first call must come before the runtime's variables are hidden.
 pub fn policy() -> &'static Policy {
     runtime::privately(|| &*POLICY)
@@ -39,7 +48,9 @@ fn class_of(file: &Object) -> Class {
 }
 
 fn class_at(path: &str, alias: Option<&str>, file: &Object) -> Class {
-    classify(path, alias, note::verdict_in_segments(file.notes()), &POLICY, sharing())
+    let symbols: Symbols =
+        &|test| file.names().any(|(name, kind)| test(name.to_bytes(), kind != Definition::None));
+    classify(path, alias, note::verdict_in_segments(file.notes()), symbols, &POLICY, sharing())
 }
 
 fn sharing() -> Sharing {
@@ -53,14 +64,34 @@ fn sharing() -> Sharing {
 /// Gives a function that says what is unknown of a file, among those that are loaded now.
 fn judge() -> impl Fn(&Object) -> Option<Unknown> {
     let copies = LazyCell::new(inline_copies::called_by_marked_code);
-    move |file| match class_of(file) {
-        Class::Marked => None,
-        Class::Unknown(code) => Some(code),
-        Class::Trusted(_) => {
-            let mut symbols = copies.iter().filter(|it| it.0 == file.base).map(|it| it.1.to_string_lossy());
-            let symbol = symbols.find(|symbol| !is_trusted(symbol))?.into();
-            let path = std::fs::canonicalize(file.path()).unwrap_or_else(|_| file.path().into());
-            Some(Unknown::InlineCopy { path: path.to_string_lossy().into(), symbol })
+    let has_marked = LazyCell::new(|| image::objects().iter().any(is_marked));
+    move |file| {
+        let path = || {
+            std::fs::canonicalize(file.path())
+                .unwrap_or_else(|_| file.path().into())
+                .to_string_lossy()
+                .into_owned()
+        };
+        let inline_copy = |offered: Vec<&CStr>| {
+            let called = copies.iter().filter(|it| it.0 == file.base).map(|it| it.1);
+            let symbol =
+                called.chain(offered).map(CStr::to_string_lossy).find(|symbol| !POLICY.trusts(symbol))?;
+            let path = Some(path()).filter(|path| !POLICY.trusts(&name_for_inlines(path)))?;
+            Some(Unknown::InlineCopy { path, symbol: symbol.into() })
+        };
+        let hidden_atomic = || {
+            let path =
+                HIDING_ATOMICS.with(|files| files.contains(&file.span(libc::PF_X).start)).then(path)?;
+            (!POLICY.trusts(&name_for_data(&path))).then_some(Unknown::HiddenAtomic(path))
+        };
+        match class_of(file) {
+            Class::Unknown(code) => Some(code),
+            Class::Marked => hidden_atomic(),
+            Class::Trusted(_) => inline_copy(Vec::new()),
+            Class::Vouched(_) => {
+                let offered = if *has_marked { inline_copies::offered_by(file) } else { Vec::new() };
+                inline_copy(offered).or_else(hidden_atomic)
+            }
         }
     }
 }
@@ -74,9 +105,28 @@ pub fn unknown_at(address: usize) -> Option<Unknown> {
     runtime::privately(|| judge()(&image::around(address)?))
 }
 
-/// Whether the file at this path is trusted.
-pub fn is_trusted(path: &str) -> bool {
-    matches!(classify(path, None, None, &POLICY, sharing()), Class::Trusted(_))
+/// Whether a file at this path would be trusted.
+pub fn has_trusted_name(path: &str) -> bool {
+    !matches!(classify(path, None, None, &|_| true, &POLICY, sharing()), Class::Unknown(_))
+}
+
+/// What is unknown of the files after the first `old`, among those that could find a region by themselves: `root`, and any that uses a
+/// symbol of the executable's, of a marked file's or of `lockclock.h`.
+pub fn unknown_among_new(old: usize, root: usize) -> Option<Unknown> {
+    runtime::privately(|| {
+        let (files, unknown) = (image::objects(), judge());
+        let programs = Vec::from_iter(files.iter().filter(|it| it.name.is_empty() || is_marked(it)));
+        // The executable has room for variables such as `stderr`.
+        let is_runtimes =
+            |name| files.iter().any(|it| image::is_runtime(it.file_name()) && it.symbol(name).is_some());
+        let leads_to_region = |(name, kind): (&'static CStr, Definition)| {
+            kind == Definition::None
+                && (name.to_bytes().starts_with(b"lockclock_")
+                    || programs.iter().any(|it| it.symbol(name).is_some()) && !is_runtimes(name))
+        };
+        let of_needed = |file: &Object| unknown(file).filter(|_| file.names().any(leads_to_region));
+        image::around(root).and_then(|it| unknown(&it)).or_else(|| files.iter().skip(old).find_map(of_needed))
+    })
 }
 
 /// The whole pages that some bytes lie on.
@@ -106,8 +156,9 @@ pub fn sure_to_run(is_programs: bool) -> Option<Unknown> {
     runtime::privately(|| match &*EXECUTABLE {
         Class::Unknown(code) if is_programs => Some(code.clone()),
         _ if is_alone() => {
-            let unknown = judge();
-            image::objects().iter().find_map(|file| unknown(file).filter(|_| is_called_by_runtime(file)))
+            let (unknown, will_run) =
+                (judge(), |file: &Object| is_programs && file.name.is_empty() || is_called_by_runtime(file));
+            image::objects().iter().find_map(|file| unknown(file).filter(|_| will_run(file)))
         }
         _ => None,
     })

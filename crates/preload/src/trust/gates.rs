@@ -17,7 +17,7 @@ use rustix::mm::{MprotectFlags, mprotect};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-/// A page has room for so many small functions. One that is written more often holds data, and would crawl if it stayed sealed.
+/// A page has room for so many small functions. One that is written more often holds variables, and would crawl if it stayed sealed.
 const MOST_SEALINGS: usize = PAGE_SIZE / 8;
 const LONGEST_INSTRUCTION: usize = 15;
 
@@ -127,15 +127,17 @@ impl Gates {
         }
     }
 
-    /// Has this page lack the right to be written when it is opened.
-    fn seal(&mut self, page: Range<usize>) {
+    /// Has this page lack the right to be written when it is opened. False if it cannot do without that.
+    fn seal(&mut self, page: Range<usize>) -> bool {
         let sealings = self.sealings.entry(page.start).or_default();
-        *sealings += 1;
-        if *sealings <= MOST_SEALINGS {
-            self.generated.insert(page.clone(), MprotectFlags::empty());
-            self.sealed.insert(page);
-            HAS_SEALED.set(true);
+        if *sealings == MOST_SEALINGS {
+            return false;
         }
+        *sealings += 1;
+        self.generated.insert(page.clone(), MprotectFlags::empty());
+        self.sealed.insert(page);
+        HAS_SEALED.set(true);
+        true
     }
 
     /// Leaves those of these pages that are sealed writable and closed.
@@ -188,18 +190,20 @@ pub fn open(address: usize) {
     GATES.with(|gates| gates.open(address));
 }
 
-/// The same for generated code that needs no gate, until more is generated.
-pub fn open_harmless(address: usize) {
+/// The same for generated code that needs no gate, until more is generated. False, and it stays closed, if that would not be seen.
+pub fn open_harmless(address: usize) -> bool {
     // The runtime sets the protection of these itself.
     let is_runtimes = runtime::is_shared(address) || layout::arena_use(address).is_some();
     GATES.with(|gates| {
-        if !is_runtimes && gates.generated.get(&address) == Some(&MprotectFlags::WRITE) {
-            gates.seal(files::pages_of(address..address + 1));
+        let is_writable = gates.generated.get(&address) == Some(&MprotectFlags::WRITE);
+        if is_writable && (is_runtimes || !gates.seal(files::pages_of(address..address + 1))) {
+            return false;
         }
         let had_open = gates.has_open_generated;
         gates.open(address);
         gates.has_open_generated = had_open;
-    });
+        true
+    })
 }
 
 pub fn has_sealed() -> bool {
@@ -228,7 +232,7 @@ pub fn admit_store(next: usize, address: usize) -> bool {
         gates.unseal(page.clone());
         // One that stores to its own page needs both rights at once.
         if next < page.end && next + LONGEST_INSTRUCTION > page.start {
-            gates.open(address);
+            gates.sealings.insert(page.start, MOST_SEALINGS);
         }
         true
     })

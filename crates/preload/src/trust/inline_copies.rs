@@ -32,6 +32,25 @@ pub fn called_by_marked_code() -> Vec<(usize, &'static CStr)> {
     found
 }
 
+/// The inline functions whose plain copies a file has pointers to, and so may hand to marked code. Nothing shows whether one has an atomic.
+/// The standard library's are left out, since one may not take their addresses, and its virtual ones have been judged.
+pub fn offered_by(file: &Object) -> Vec<&'static CStr> {
+    let is_standard = |name: &[u8]| {
+        let scope = name.strip_prefix(b"_Z").unwrap_or(name);
+        let scope = [&b"NK"[..], b"N"].iter().find_map(|it| scope.strip_prefix(*it)).unwrap_or(scope);
+        scope.starts_with(b"S") || scope.starts_with(b"9__gnu_cxx")
+    };
+    let is_offered = |&(name, own_copy, bound): &(&CStr, usize, Option<usize>)| {
+        name.to_bytes().starts_with(b"_Z")
+            && !is_standard(name.to_bytes())
+            && bound.is_none_or(|it| it == own_copy)
+    };
+    if has_verdict(file) {
+        return Vec::new();
+    }
+    file.pointers_to_weak_functions().filter(is_offered).map(|(name, ..)| name).collect()
+}
+
 fn has_verdict(file: &Object) -> bool {
     note::verdict_in_segments(file.notes()).is_some()
 }

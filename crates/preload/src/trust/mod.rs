@@ -16,7 +16,7 @@ mod inline_copies;
 pub mod reentry;
 pub mod strict;
 
-pub use files::policy;
+pub use files::{note_search, policy};
 
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_child};
 use crate::base::signature::Argument;
@@ -39,6 +39,7 @@ static IS_EXITING: Flag = Flag::new();
 
 /// To be called before a thread with this role is created, once the atomics have their traps. Tells whether the job is strict.
 pub fn before_thread(role: Role) -> bool {
+    generated::refuse_rewritten();
     if is_alone() && files::policy().is_strict {
         strict::begin();
     }
@@ -107,7 +108,8 @@ pub fn survey_in_rank() -> bool {
     if !HAS_BEGUN.replace(true) {
         files::sure_to_run(true).inspect(|code| strict::refuse(code));
         gates::note_generated();
-        lockclock::interpose::upkeep::on_new_code(|| {
+        lockclock::interpose::upkeep::on_new_code(|protected| {
+            generated::note_protection(protected);
             gates::note_generated();
             survey();
         });
@@ -122,10 +124,9 @@ pub fn survey_in_rank() -> bool {
     gates::count() > 0
 }
 
-/// Refuses a rank that has just loaded an unknown file at this address, whose constructors no gate could stop. Those of the libraries that
-/// it needs know nothing of the program's regions.
-pub fn after_loading_in_rank(address: usize) {
-    files::unknown_at(address).filter(|_| !is_only_rank()).inspect(|code| strict::refuse(code));
+/// Refuses a rank that has just loaded unknown code, whose constructors no gate could stop. It had `old` files, and asked for that at `root`.
+pub fn after_loading_in_rank(old: usize, root: usize) {
+    files::unknown_among_new(old, root).filter(|_| !is_only_rank()).inspect(|code| strict::refuse(code));
 }
 
 fn is_only_rank() -> bool {
@@ -171,7 +172,12 @@ pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
         libc::SYS_shmat => has(libc::SHM_EXEC),
         _ => false,
     };
-    if !may_add_code || !in_program() || is_child() || strict::is_complete() {
+    if !may_add_code || !in_program() || is_child() {
+        return make(call);
+    } else if [libc::SYS_mprotect, libc::SYS_pkey_mprotect].contains(&call.number) {
+        generated::note_protection(call.arguments[0]..call.arguments[0].saturating_add(call.arguments[1]));
+    }
+    if strict::is_complete() {
         return make(call);
     }
     let result = make(call).unwrap_or_else(|| call.make_staged());
@@ -195,17 +201,24 @@ pub fn serve(address: usize, context: &mut ucontext_t) -> bool {
     };
     let (next, stack) = (register(REG_RIP) as usize, register(REG_RSP) as *const usize);
     let is_no_worker = is_child() || !runtime::joined();
-    match &gate.code {
-        _ if is_no_worker => gates::open(address),
-        Some(Unknown::Generated | Unknown::GeneratedAtomic) if gates::open_if_loaded(address) => {
-            if !ACTIVE.get() {
-                survey();
-            }
+    let is_generated = matches!(gate.code, Some(Unknown::Generated | Unknown::GeneratedAtomic));
+    let mut code = gate.code.as_ref();
+    if is_no_worker {
+        gates::open(address);
+        return true;
+    } else if is_generated && gates::open_if_loaded(address) {
+        if !ACTIVE.get() {
+            survey();
         }
-        Some(Unknown::GeneratedAtomic) if !generated::has_atomic(next, address) => {
-            gates::open_harmless(address)
+        return true;
+    } else if code == Some(&Unknown::GeneratedAtomic) && !generated::has_atomic(next, address) {
+        if gates::open_harmless(address) {
+            return true;
         }
-        Some(Unknown::Generated | Unknown::GeneratedAtomic) if trampolines::step_over(context) => {}
+        code = Some(&Unknown::GeneratedAmongData);
+    }
+    match code {
+        Some(_) if is_generated && trampolines::step_over(context) => {}
         // SAFETY: that is the thread's stack.
         Some(_) if is_taken_down_by(|| unsafe { stack.read_unaligned() }) => gates::open(address),
         Some(code) if !ACTIVE.get() => strict::refuse(code),

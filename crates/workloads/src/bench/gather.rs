@@ -6,8 +6,7 @@ use super::Error;
 use super::roll::Roll;
 use super::sections::Sections;
 use super::tally::{Tally, Worker};
-use lockclock::Mutex;
-use zerocopy::FromBytes;
+use lockclock::{Mutex, Shareable};
 
 /// Room for one encoded tally: a timeline of more than a day. Only what is used costs memory.
 const POOL_BYTES: usize = 8 << 20;
@@ -16,7 +15,7 @@ const POOLS: u32 = 32;
 /// Address space for the pools of a few attempts, and everything else that is small.
 pub const BOOKKEEPING_BYTES: u64 = 4 * POOLS as u64 * POOL_BYTES as u64;
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 struct Pool {
     used: usize,

@@ -5,11 +5,10 @@ use super::roll::{Count, Roll};
 use super::sections::Guarded;
 use super::table::replace;
 use super::traffic::Choice;
-use lockclock::RawMutex;
+use lockclock::{RawMutex, Shareable};
 use std::cell::Cell;
-use zerocopy::FromBytes;
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 struct Head {
     lock: RawMutex,

@@ -44,7 +44,7 @@ impl Version {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, lockclock::Shareable)]
 #[repr(transparent)]
 pub struct Record([u64; WORDS]);
 

@@ -5,13 +5,12 @@ use super::roll::{Count, Roll};
 use super::sections::Guarded;
 use super::traffic::Choice;
 use super::{Error, Settings, Workload};
-use lockclock::RawMutex;
+use lockclock::{RawMutex, Shareable};
 use std::cell::Cell;
-use zerocopy::FromBytes;
 
 const BALLAST: Version = Version { count: 1, founder: 0 };
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 pub struct Row<const RECORDS: usize> {
     pub lock: RawMutex,

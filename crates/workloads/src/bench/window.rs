@@ -2,9 +2,9 @@
 
 use super::tally::Tally;
 use super::{Error, Settings};
+use lockclock::Shareable;
 use std::cell::Cell;
 use std::time::{Duration, Instant, SystemTime};
-use zerocopy::FromBytes;
 
 /// Barriers with nothing to publish, timed before the start.
 const EMPTY_BARRIERS: usize = 5;
@@ -22,7 +22,7 @@ fn wall_clock() -> Duration {
     SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-#[derive(FromBytes)]
+#[derive(Shareable)]
 #[repr(C)]
 struct Announcement {
     wall_clock_us: Cell<u64>,

@@ -210,6 +210,12 @@ impl Object {
         self.headers.iter().map(|header| (header.p_offset + header.p_filesz) as usize).max().unwrap_or(0)
     }
 
+    /// Whether the loader writes to its code.
+    pub fn has_text_relocations(&self) -> bool {
+        self.entry(DT_TEXTREL).is_some()
+            || self.entry(DT_FLAGS).is_some_and(|flags| flags & DF_TEXTREL as usize != 0)
+    }
+
     /// The name by which others ask for it.
     pub fn link_name(&self) -> &[u8] {
         self.entry(DT_SONAME).map_or(self.file_name(), |offset| self.text(offset).to_bytes())

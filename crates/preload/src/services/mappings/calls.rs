@@ -7,7 +7,7 @@ use super::files::{self, Request};
 use super::runs::clamp;
 use super::transfers::{self, MappedFile};
 use super::windows::{self, Window};
-use super::{advice, bytes, clear, copies, deferred, faults, private, publish_contents};
+use super::{advice, bytes, clear, copies, deferred, executable, faults, private, publish_contents};
 use crate::base::context::{in_program, is_rank};
 use crate::base::interposers::interposers;
 use crate::base::program::program;
@@ -249,13 +249,19 @@ fn replaces_region(place: *mut c_void, length: usize, flags: c_int) -> bool {
 
 interposers! {
     fn [mmap, mmap64](place: *mut c_void, length: usize, access: c_int, flags: c_int, file: c_int, offset: off_t) -> *mut c_void
-        as real where in_program() && access & libc::PROT_EXEC == 0 || replaces_region(place, length, flags) || upkeep::makes_code(access) => {
+        as real where in_program() || replaces_region(place, length, flags) || upkeep::makes_code(access) => {
         if replaces_region(place, length, flags) {
             upkeep::refuse("mmap with MAP_FIXED");
         }
         let by_kernel = |place| real(place, length, access, flags, file, offset);
         if upkeep::makes_code(access) {
-            return upkeep::granting(access, || by_kernel(place));
+            return upkeep::granting(access, 0..0, || by_kernel(place));
+        } else if access & libc::PROT_EXEC != 0 {
+            let start = by_kernel(place);
+            if start != libc::MAP_FAILED && flags & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED {
+                executable::note(file, pages(start, length));
+            }
+            return start;
         } else if flags & libc::MAP_STACK == 0 {
             return map_for_program(place, length, access, flags, file, offset).map_or_else(|| by_kernel(place), mapped);
         }
@@ -277,6 +283,9 @@ interposers! {
             return 0;
         }
         let result = real(start, length);
+        if result == 0 {
+            executable::forget(&pages(start, length));
+        }
         if result == 0 && layout::ATTACHMENTS.contains(&start.addr()) {
             private::note_unmapped(start.addr(), length);
         }

@@ -205,6 +205,7 @@ impl Claim {
     /// Stops the job if a shared mapping in another window has some of the same bytes, and either may be stored to.
     fn refuse_rivals(&mut self) {
         let own = self.listed;
+        super::executable::refuse_copy(&own);
         let may_differ = |it: &&Mapped| {
             it.file == own.file
                 && it.slot != own.slot

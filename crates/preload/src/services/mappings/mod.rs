@@ -20,6 +20,7 @@ mod calls;
 mod contents;
 mod copies;
 pub mod deferred;
+mod executable;
 mod faults;
 mod files;
 mod filling;
