@@ -8,7 +8,7 @@
   | two of the three known cases in Rust | Each compiled the crate anew, and passed the runner's 420 s | Their programs are examples of `tests/Cargo.toml` |
   | `1_jobs_that_share_files_lose_nothing_to_random_failures` | Probably it killed nothing. `status` answers after 0.6 s without a slow node's pid and workers, as pausing a node shows | The harness waits until it has them, in all cases |
   | `3_one_stall_of_the_outputs_reader_…` | It wanted two checkpoints in 30 s, but the intervals rightly grow to 15 s and 45 s | The stall begins at a checkpoint, and the next must come within five times the last interval. Without `MAX_GROWTH` it fails |
-  | `3_death_while_going_back_leaves_private_folders_…` | It gave 60 s to each step, which takes up to 18 s on a fast machine | It gives up only after a minute without progress |
+  | `3_death_while_going_back_leaves_private_folders_…` | It gave 60 s to each step, which takes up to 18 s on a fast machine | None that lasted: a wait that progress renewed was looser, and the 60 s are back |
 
 - **Left as they are.** Six more failed when eight cases shared one core with other work, and took up to 17 times as long. Five of them ran into time limits.
   `2_job_that_has_polled_without_sleeping_…` stopped with status 70, probably since its spin had made fewer than 1,024 looks in a second, and so was not taken for a poll.

@@ -30,6 +30,8 @@ FILL = {"short": 0.8, "long": 0.8, "soak": 2.0}
 MOST_SLOTS = 8 * SLOTS_PER_CORE
 UNKNOWN_SLOTS = 6
 REPEAT = re.compile(r"lockclock-tests::(auto|plain)_")
+# These compare the times of a job's parts, so they get as many slots as a storm.
+TIMED = "binary(=command) & test(/^profile::/)"
 ALWAYS_LONG = "binary(=scripts) & test(/^(known_bugs|kernels)::/)"
 
 
@@ -86,6 +88,10 @@ fail-fast = false
 status-level = "fail"
 final-status-level = "fail"
 slow-timeout = {{ period = "300s", terminate-after = {12 if tier == "long" else 4} }}
+
+[[profile.default.overrides]]
+filter = "{TIMED}"
+threads-required = {MOST_SLOTS}
 """
     # A soak keeps no order, so that its tests meet other neighbours than in the short tier.
     priority: Callable[[Cost], int] = (lambda _: random.randrange(20)) if tier == "soak" else Cost.priority

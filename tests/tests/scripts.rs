@@ -45,7 +45,10 @@ fn main() -> ExitCode {
     let mut hunt =
         Command::new(env::current_exe().unwrap().ancestors().nth(2).unwrap().join("lockclock-sim"));
     hunt.args(["bugs", "--threads", "4"]);
+    let mut boot = Command::new("tests/kernels/run");
+    boot.arg(built().join("lockclock"));
     let mut trials = vec![
+        trial("kernels::imaging_on_linux_6_1", boot),
         trial("independent_check", Command::new("tests/independent/run.py")),
         trial("planted_bugs_are_caught", hunt),
     ];

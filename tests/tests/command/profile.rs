@@ -1,14 +1,12 @@
 //! `--profile`. Each program has one cause of slowness planted, and its row must have the time that the link or its sleep takes.
 //!
-//! A busy machine can add any time to any row. So advice is checked against the rows, and its rules have unit tests.
+//! That row must lead the table, and get the advice. A busy machine can add time to any row, so the queue keeps cores free for these.
 
 use crate::support::*;
 use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, repository, signal};
 use serde_json::Value;
 use std::fs;
 
-/// The share of the wall time that a cause must lose to get advice.
-const WORTH_A_WORD: f64 = 0.15;
 const MIB: f64 = (1 << 20) as f64;
 
 /// Compiles a program, and gives the place of its line that ends in this comment.
@@ -37,7 +35,8 @@ impl Profiled {
         let job = Self { report, table: finished.stderr.clone() };
         let (table, places) = (&job.table, job.rows().split_last().unwrap().1);
         assert!(places.is_sorted_by_key(|row| -number(&row["lost_s"])), "{table}");
-        assert!((job.sum("wall_s", |_| true) / job.figure("wall_s") - 1.0).abs() < 0.1, "{table}");
+        let wall_s: f64 = job.rows().iter().map(|row| number(&row["wall_s"])).sum();
+        assert!((wall_s / job.figure("wall_s") - 1.0).abs() < 0.1, "{table}");
         let printed = table.lines().skip_while(|line| !line.contains("times the speed")).nth(1);
         assert!(job.advice().is_none_or(|advice| printed == Some(advice)), "{table}");
         job
@@ -60,29 +59,21 @@ impl Profiled {
         self.rows().iter().find(|row| row["kind"] == kind && row["place"] == place).expect(&self.table)
     }
 
-    /// One figure of all rows of some kinds together.
-    fn sum(&self, name: &str, counts: fn(&str) -> bool) -> f64 {
-        let rows = self.rows().iter().filter(|row| counts(row["kind"].as_str().unwrap()));
-        rows.map(|row| number(&row[name])).sum()
-    }
-
     /// The seconds that all threads have computed.
     fn work(&self) -> f64 {
         self.figure("speedup") * self.figure("wall_s")
     }
 
-    /// Checks that the row has at least so many seconds in these columns. Unless the machine has lost
-    /// more elsewhere, it must also lead the table, and have advice with those words.
+    /// Checks that the row has at least so many seconds in these columns, leads the table, and has advice with those words.
     #[track_caller]
     fn assert_found(&self, row: &Value, columns: &[&str], least_s: f64, advice: &str) {
-        let (table, lost) = (&self.table, number(&row["lost_s"]));
+        let table = &self.table;
         let waited: f64 = columns.iter().map(|&column| number(&row[column])).sum();
         assert!(waited >= least_s, "{row}\n{table}");
-        if *row == self.rows()[0] && waited > lost / 2.0 && lost >= WORTH_A_WORD * self.figure("wall_s") {
-            let first_row = table.lines().skip_while(|line| !line.contains("WALL")).nth(1).unwrap();
-            assert!(first_row.contains(row["place"].as_str().unwrap()), "{table}");
-            assert!(self.advice().is_some_and(|it| it.contains(advice)), "{table}");
-        }
+        assert_eq!(*row, self.rows()[0], "{table}");
+        let first_row = table.lines().skip_while(|line| !line.contains("WALL")).nth(1).unwrap();
+        assert!(first_row.contains(row["place"].as_str().unwrap()), "{table}");
+        assert!(self.advice().is_some_and(|it| it.contains(advice)), "{table}");
     }
 }
 
@@ -131,9 +122,7 @@ fn main_reading_a_whole_array_in_each_step() {
 fn steps_that_are_shorter_than_a_round_trip() {
     let (job, row) = run_planted("short_steps", "--link 5ms", "region");
     assert!(row["passes"] == 150.0 && number(&row["barrier_s"]) >= 0.4, "{row}");
-    if number(&row["computing_s"]) < number(&row["barrier_s"]) {
-        job.assert_found(&row, &["barrier_s"], 0.4, "do more between two barriers");
-    }
+    job.assert_found(&row, &["barrier_s"], 0.4, "do more between two barriers");
 }
 
 #[test]
@@ -146,24 +135,18 @@ fn frees_that_every_machine_must_hear_of() {
 fn one_slow_machine() {
     let (job, row) = run_planted("slow_machine", "", "region");
     assert!(row["passes"] == 5.0 && number(&row["wall_s"]) >= 1.5, "{row}");
-    // The threads sleep for 3 s in all. Another is the last in a step only if it is 0.2 s late.
-    let overslept = job.work() - job.sum("computing_s", |kind| kind == "serial") - 3.0;
-    if overslept + number(&row["faults_s"]) + number(&row["locks_s"]) < 0.2 {
-        assert_eq!(row["slowest_host"], "127.0.0.3");
-        job.assert_found(&row, &["imbalance_s"], 0.65, "the others wait for 127.0.0.3");
-    }
+    assert_eq!(row["slowest_host"], "127.0.0.3");
+    job.assert_found(&row, &["imbalance_s"], 0.65, "the others wait for 127.0.0.3");
 }
 
-/// Checks that the profile has at least so many of the steps of all four threads of `./sound`,
-/// and no advice, unless the machine has really kept them waiting.
+/// Checks that the profile has at least so many of the steps of all four threads of `./sound`, and no advice.
 #[track_caller]
 fn assert_sound(sandbox: &Sandbox, finished: &Finished, steps: f64) {
     let job = Profiled::read(sandbox, finished);
     let (table, stepping) = (&job.table, job.row("barrier", "sound.c:14"));
     assert!(table.contains("up to the barrier at sound.c:14"), "{table}");
     assert!(number(&stepping["computing_s"]) > 0.4 * steps && job.work() >= 4.0 * 0.5 * steps, "{table}");
-    let waited = job.sum("lost_s", |kind| matches!(kind, "barrier" | "call"));
-    assert!(job.advice().is_none() || waited >= WORTH_A_WORD * job.figure("wall_s"), "{table}");
+    assert!(job.advice().is_none(), "{table}");
 }
 
 #[test]
