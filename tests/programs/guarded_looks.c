@@ -26,6 +26,10 @@ int main(int argc, char **argv) {
     for (int it = 0; strstr(how, "thread") && it < 2; it++)
         assert(!pthread_create(&thread, NULL, look, it ? how : NULL) && !pthread_join(thread, NULL));
     if (!strstr(how, "thread") && !strstr(how, "before")) look(how);
+    if (strstr(how, "twice")) assert(!flock(lock, LOCK_EX));
+    for (int turn = 0; strstr(how, "polled") && turn < 8; turn++) assert(!usleep(1000) && !look(how));
+    char name[20];
+    for (int turn = 0; strstr(how, "many") && turn < 100000; turn++) assert(sprintf(name, "%d.mark", turn) && access(name, F_OK));
     int result = open("result", O_RDWR | O_CREAT, 0600);
     assert(write(result, "1", 1) == 1 && (!strstr(how, "inner") || !flock(result, LOCK_EX)));
     fputs("at one\n", stderr);

@@ -10,6 +10,8 @@ mod file_locks;
 mod given_id;
 #[path = "revival/inherited_offsets.rs"]
 mod inherited_offsets;
+#[path = "revival/inputs.rs"]
+mod inputs;
 #[path = "revival/large_files.rs"]
 mod large_files;
 #[path = "revival/looks.rs"]

@@ -92,9 +92,13 @@ pub enum FromWorker {
         number: u64,
         /// What it does.
         change: Change,
-        /// Whether it may be answered by [`ToWorker::Mark`], [`ToWorker::Bin`] or a [`ToWorker::Detour`] with a link.
+        /// Whether it may be answered by [`ToWorker::Mark`].
         can_mark: bool,
+        /// If the warden may make this removal or rename itself, and answer by [`ToWorker::Took`]: the flags of `unlinkat` or `renameat2`.
+        flags: Option<u32>,
     },
+    /// It is about to make this name, or to change its mode or times. Answered by [`ToWorker::Way`].
+    AskWay(Name),
     /// Not answered: that call has been made, and stands.
     Kept(u64),
     /// Or else it has been refused, and has changed nothing. Answered by a lease.
@@ -105,8 +109,8 @@ pub enum FromWorker {
     Found(Inquiry, Option<Measure>),
     /// It contends for a file's lock, or for a name. Answered by [`ToWorker::Show`], with the present.
     Contending(Contest),
-    /// Not answered: at this time it asks for a lock on the file that has this inode.
-    Locking(u64, SystemTime),
+    /// Not answered: it asks for a lock on the file that has this inode. The time is given unless it may have one there already.
+    Locking(u64, Option<SystemTime>),
     /// All that it has told of is to be in the log. Answered by a lease.
     Flush,
     /// The program has asked for its process id, and must keep this. Answered by [`ToWorker::Go`].
@@ -203,13 +207,12 @@ pub enum ToWorker {
     Lease(Duration),
     /// The same, and the thing is to be made with [`CLAIM_MARK`].
     Mark(Duration),
-    /// The same, and the file is to be renamed to this before it is unlinked.
-    Bin(Duration, OsString),
-    /// The same, and the call's names are to begin with this way to the root. If that has a link whose time of access is to tell
-    /// whether the call has succeeded, that is named too.
-    Detour(Duration, OsString, Option<OsString>),
     /// The same, and the bytes are to leave the machine before the call returns.
     Flush(Duration),
+    /// The call has been made, and has failed with this error, if any.
+    Took(Option<i32>),
+    /// Until the next checkpoint, names on that file system are to begin with this way to the root, which going back closes.
+    Way(Option<OsString>),
     /// The name is taken. The call must not be made, since it might find that free by then, of which the log has nothing.
     Taken,
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.

@@ -77,7 +77,7 @@ fn saved_within_a_section(how: &str) -> Play {
 
 #[test]
 fn a_job_does_not_go_back_into_a_section_whose_work_another_has_done() {
-    for how in ["list", "thread", "list,thread", "inner", "list,again"] {
+    for how in ["list", "thread", "list,thread", "inner", "list,again", "polled", "twice"] {
         let options = format!("{NEVER} --data saved");
         let sandbox = Play::on(stage_of("tests/programs/guarded_looks.c"), &options, how).adjourn();
         sandbox.shell("touch shot.done").finish().success();
@@ -85,6 +85,14 @@ fn a_job_does_not_go_back_into_a_section_whose_work_another_has_done() {
         await_words(&play.job, " back to ");
         assert!(play.job.stderr().contains("shot.done has changed"), "{how}: {}", play.job.stderr());
     }
+}
+
+#[test]
+fn nor_into_one_with_too_many_looks_to_compare() {
+    let options = format!("{NEVER} --data saved");
+    let sandbox = Play::on(stage_of("tests/programs/guarded_looks.c"), &options, "many").adjourn();
+    let said = Play::resume(sandbox, &options, "many").job.finish().failure();
+    assert!(said.contains("names under a lock, too many"), "{said}");
 }
 
 #[test]
@@ -132,6 +140,11 @@ fn so_it_does_if_a_name_has_come_while_it_still_had_the_lock() {
     play.job.eventually("the name's record", || is_logged().then_some(()));
     play.go_back();
     play.assert_right();
+    let play = saved_for_the_last_time("plain,gap");
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.go_back();
+    play.await_times("at two", 2);
     let play = saved_for_the_last_time("list,gap");
     play.open("one");
     await_words(&play.job, "at two");

@@ -56,17 +56,22 @@ fn machines(sandbox: &Sandbox, checkpoints: &str) -> impl Fn(u32, &str) -> Runni
     }
 }
 
+/// Loses the first machine when the program is at its gate, after a checkpoint unless there are none.
+fn lose(first: Running, sandbox: &Sandbox, checkpoints: &str, others: &[Running]) {
+    await_words(&first, "at one");
+    if checkpoints.starts_with(OFTEN) {
+        await_checkpoint(sandbox);
+    }
+    drop(first);
+    eventually("a restart", || others.iter().any(|it| it.stderr().contains("going back")).then_some(()));
+}
+
 /// Runs a job whose first machine is lost and comes back, with its two scripts and that of the others.
 fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbox {
     let sandbox = stage_of(PROGRAM);
     let start = machines(&sandbox, checkpoints);
     let (lost, others) = (start(0, before), [1, 2].map(|index| start(index, elsewhere)));
-    await_words(&lost, "at one");
-    if checkpoints.starts_with(OFTEN) {
-        await_checkpoint(&sandbox);
-    }
-    drop(lost);
-    eventually("a restart", || others.iter().any(|it| it.stderr().contains("going back")).then_some(()));
+    lose(lost, &sandbox, checkpoints, &others);
     let first = start(0, after);
     await_words(&first, "running without this machine");
     fs::write(sandbox.path("one"), "").unwrap();
@@ -76,10 +81,39 @@ fn move_main(checkpoints: &str, [before, after, elsewhere]: [&str; 3]) -> Sandbo
 }
 
 #[test]
-fn the_first_machines_script_goes_on_where_main_has_ended_on_another() {
+fn a_worker_that_has_moved_stops_before_it_uses_its_scripts_offset() {
+    for (checkpoints, left) in [(OFTEN, "first\n"), (NEVER, "")] {
+        for (variable, ranks) in [("", ""), ("HAS_RANKS=1", " --ranks 2")] {
+            let (sandbox, options) = (stage_of(PROGRAM), format!("{checkpoints}{ranks}"));
+            let start = machines(&sandbox, &options);
+            let [first, others @ ..] =
+                [0, 1, 2].map(|index| start(index, &format!("{variable} exec RUN 3<>table")));
+            lose(first, &sandbox, checkpoints, &others);
+            fs::write(sandbox.path("one"), "").unwrap();
+            let ends = others.map(Running::finish);
+            assert!(ends.iter().all(|it| it.status.code() == Some(70)), "{options}");
+            assert!(ends.iter().any(|it| it.stderr.contains("open that with >>")), "{options}");
+            assert_eq!(fs::read_to_string(sandbox.path("table")).unwrap(), left, "{options}");
+        }
+    }
+}
+
+#[test]
+fn but_it_goes_on_in_a_file_that_is_open_for_appending() {
     for checkpoints in [OFTEN, NEVER] {
-        let plain = "exec RUN 3<>table";
-        let sandbox = move_main(checkpoints, [plain, "exec 3<>table; RUN && echo end >&3", plain]);
+        let plain = "exec RUN 3>>table";
+        let sandbox = move_main(checkpoints, [plain, "exec 3>>table; RUN && echo end >&3", plain]);
+        let table = fs::read_to_string(sandbox.path("table")).unwrap();
+        assert_eq!(table, "first\nsecond\nend\n", "{checkpoints}");
+    }
+}
+
+#[test]
+fn if_files_are_trusted_the_first_machines_script_goes_on_where_main_has_ended_on_another() {
+    for checkpoints in [OFTEN, NEVER] {
+        let plain = "LOCKCLOCK_TRUST_FILES=1 exec RUN 3<>table";
+        let after = "exec 3<>table; LOCKCLOCK_TRUST_FILES=1 RUN && echo end >&3";
+        let sandbox = move_main(checkpoints, [plain, after, plain]);
         let table = fs::read_to_string(sandbox.path("table")).unwrap();
         assert_eq!(table, "first\nsecond\nend\n", "{checkpoints}");
     }
@@ -88,8 +122,8 @@ fn the_first_machines_script_goes_on_where_main_has_ended_on_another() {
 #[test]
 fn and_where_the_first_of_several_ranks_has() {
     for checkpoints in [OFTEN, NEVER] {
-        let plain = "HAS_RANKS=1 exec RUN 3<>table";
-        let after = "exec 3<>table; HAS_RANKS=1 RUN && echo end >&3";
+        let plain = "LOCKCLOCK_TRUST_FILES=1 HAS_RANKS=1 exec RUN 3<>table";
+        let after = "exec 3<>table; LOCKCLOCK_TRUST_FILES=1 HAS_RANKS=1 RUN && echo end >&3";
         let sandbox = move_main(&format!("{checkpoints} --ranks 2"), [plain, after, plain]);
         let table = fs::read_to_string(sandbox.path("table")).unwrap();
         assert_eq!(table, "first\nsecond\nend\n", "{checkpoints}");
@@ -109,20 +143,24 @@ fn but_not_in_a_list_that_has_moved_only_while_a_child_ran() {
 /// The first machine hears nothing of the others, so the test adds what `main` would have added there.
 #[test]
 fn a_first_machine_that_leaves_the_job_has_its_script_go_on_at_the_end_of_a_table() {
-    let sandbox = stage_of(PROGRAM);
-    let start = machines(&sandbox, NEVER);
-    let run = "env --default-signal=QUIT RUN & echo $! >pid; wait";
-    let first = start(
-        0,
-        &format!("ulimit -c 0; exec 3>table 4<>list 5>spare; {run}; echo end >&3; cat <&4; echo new >&5"),
-    );
-    let others = [1, 2].map(|index| start(index, "exec RUN 3<>table 4<>list"));
-    await_words(&first, "at one");
-    let pid = eventually("its id", || fs::read_to_string(sandbox.path("pid")).ok()?.trim().parse().ok());
-    others.iter().for_each(|it| signal(it.pid(), Signal::STOP));
-    sandbox.shell("echo second >>table; echo unused >>list; echo old >>spare").finish().success();
-    signal(pid, Signal::QUIT);
-    assert_eq!(first.finish().success(), "unused\n");
-    assert_eq!(fs::read_to_string(sandbox.path("table")).unwrap(), "first\nsecond\nend\n");
-    assert_eq!(fs::read_to_string(sandbox.path("spare")).unwrap(), "new\n");
+    for opening in ["3>", "3<>"] {
+        let sandbox = stage_of(PROGRAM);
+        let start = machines(&sandbox, NEVER);
+        let run = "env --default-signal=QUIT RUN & echo $! >pid; wait";
+        let first = start(
+            0,
+            &format!(
+                "ulimit -c 0; exec {opening}table 4<>list 5>spare; {run}; echo end >&3; cat <&4; echo new >&5"
+            ),
+        );
+        let others = [1, 2].map(|index| start(index, "exec RUN 3<>table 4<>list"));
+        await_words(&first, "at one");
+        let pid = eventually("its id", || fs::read_to_string(sandbox.path("pid")).ok()?.trim().parse().ok());
+        others.iter().for_each(|it| signal(it.pid(), Signal::STOP));
+        sandbox.shell("echo second >>table; echo unused >>list; echo old >>spare").finish().success();
+        signal(pid, Signal::QUIT);
+        assert_eq!(first.finish().success(), "unused\n");
+        assert_eq!(fs::read_to_string(sandbox.path("table")).unwrap(), "first\nsecond\nend\n");
+        assert_eq!(fs::read_to_string(sandbox.path("spare")).unwrap(), "new\n");
+    }
 }

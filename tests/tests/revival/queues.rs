@@ -113,10 +113,6 @@ fn stage_with_one_task() -> Sandbox {
 fn a_watcher_is_told_of_a_removal() {
     use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
     let sandbox = stage_with_one_task();
-    if rustix::fs::statvfs(sandbox.path(".")).unwrap().f_flag.contains(rustix::fs::StatVfsMountFlags::NOATIME)
-    {
-        return eprintln!("with noatime, that is a known bug");
-    }
     let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).unwrap();
     inotify::add_watch(&events, sandbox.path("queue/todo"), WatchFlags::DELETE).unwrap();
     let play = Play::on(sandbox, NEVER, "1");

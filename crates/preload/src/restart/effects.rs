@@ -271,7 +271,8 @@ pub fn note_call(number: i64, stack_pointer: usize) {
     }
 }
 
-pub(super) fn is_confined() -> bool {
+/// Whether the process may have given up rights that its warden has.
+pub fn is_confined() -> bool {
     IS_CONFINED.get()
 }
 

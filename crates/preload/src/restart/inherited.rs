@@ -24,8 +24,9 @@ static INPUT_PIPE: AtomicU64 = AtomicU64::new(0);
 /// Which command gave them.
 static COMMAND: Mutex<String> = Mutex::new(String::new());
 
-/// The files that it was given, has since had to open for itself, and has yet to use. For each inode, the command and the number.
-static PARTED: Mutex<BTreeMap<u64, (String, RawFd)>> = Mutex::new(BTreeMap::new());
+/// The files that it was given, has since had to open for itself, and has yet to use. For each inode and descriptor, the command and
+/// the number under which that gave it.
+static PARTED: Mutex<BTreeMap<(u64, RawFd), (String, RawFd)>> = Mutex::new(BTreeMap::new());
 pub static HAS_PARTED: Flag = Flag::new();
 
 /// How far each pipe or socket among them has been read here, by the number that it had. The wardens know of other workers' reads.
@@ -99,16 +100,18 @@ pub fn is_resumed_by(command: &str) -> bool {
     COMMAND.lock().expect("never poisoned").split(' ').nth(1) != command.split(' ').nth(1)
 }
 
-/// Notes that a copy has opened for itself what that command had given it under this number.
-pub fn note_parted(inode: u64, command: &str, number: RawFd) {
-    PARTED.lock().expect("never poisoned").insert(inode, (command.into(), number));
+/// Notes that a copy has opened for itself, as `file`, what that command had given it under this number.
+pub fn note_parted(inode: u64, file: RawFd, command: &str, number: RawFd) {
+    PARTED.lock().expect("never poisoned").insert((inode, file), (command.into(), number));
     HAS_PARTED.set(true);
 }
 
-/// Gives those two once, if such a file is open as this descriptor.
+/// Gives those two once, unless this descriptor is known to have another offset, as one has that the program has opened by name.
 pub fn take_parted(file: RawFd) -> Option<(String, RawFd)> {
-    let inode = fstat((file >= 0).then(|| borrow(file))?).ok()?.st_ino;
-    PARTED.lock().expect("never poisoned").remove(&inode)
+    let inode_of = |file| fstat(borrow(file)).ok().map(|it| it.st_ino);
+    let (inode, mut all) = (inode_of(file)?, PARTED.lock().expect("never poisoned"));
+    let may_share = |its| inode_of(its) != Some(inode) || compare(file, getpid(), its) != Some(false);
+    all.extract_if((inode, 0)..=(inode, RawFd::MAX), |key, _| may_share(key.1)).next().map(|it| it.1)
 }
 
 /// Notes which command has started the process. Gives that of the one of which it is a copy, unless this has its place.

@@ -4,11 +4,12 @@
 use super::aliases::Numbers;
 use super::ask;
 use crate::base::context::{is_child, is_deputy};
-use crate::base::system_call::SystemCall;
+use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
 use lockclock::runtime;
 use lockclock_sys::warden::{FromWorker, ToWorker, encode};
 use std::collections::BTreeMap;
+use std::mem::offset_of;
 use std::os::fd::RawFd;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::SeqCst;
@@ -43,15 +44,18 @@ pub fn status_in(call: SystemCall) -> Option<usize> {
 /// Whether a call's answer is to be [renumbered](renumber).
 pub fn concerns(call: SystemCall) -> bool {
     !SHOWN.load(SeqCst).is_null()
-        && status_in(call).is_some()
+        && (status_in(call).is_some() || call.number == SYS_getdents64)
         && (!runtime::inside() || is_deputy())
         && !is_child()
 }
 
 /// # Safety
-/// The call must have succeeded.
-pub unsafe fn renumber(call: SystemCall) {
-    let Some(address) = status_in(call).filter(|_| concerns(call)) else { return };
+/// The call must have succeeded, with this result.
+pub unsafe fn renumber(call: SystemCall, result: usize) {
+    if !concerns(call) {
+        return;
+    }
+    let Some(address) = status_in(call) else { return renumber_entries(call, result) };
     // SAFETY: the kernel has filled that structure.
     unsafe {
         if call.number == SYS_statx {
@@ -63,5 +67,18 @@ pub unsafe fn renumber(call: SystemCall) {
             it.st_ino = shown((it.st_dev, it.st_ino)).1;
             (address as *mut stat).write_unaligned(it);
         }
+    }
+}
+
+/// The same for the first bytes that a `getdents64` has filled.
+fn renumber_entries(call: SystemCall, filled: usize) {
+    let folder = rustix::fs::fstat(borrow(call.arguments[0] as RawFd));
+    let (Ok(folder), Some(buffer)) = (folder, call.places(1).next()) else { return };
+    let mut rest = &mut buffer[..filled];
+    while let Some(length) = rest.get(offset_of!(dirent64, d_reclen)..).and_then(<[u8]>::first_chunk) {
+        let length = u16::from_ne_bytes(*length).into();
+        let (entry, others) = rest.split_at_mut(length);
+        let inode = entry.first_chunk_mut().expect("an entry begins with its inode");
+        (*inode, rest) = (shown((folder.st_dev, u64::from_ne_bytes(*inode))).1.to_ne_bytes(), others);
     }
 }

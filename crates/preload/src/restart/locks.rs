@@ -33,6 +33,11 @@ pub fn requests() -> u64 {
     REQUESTS.load(Relaxed)
 }
 
+/// Whether it is a call by which the process may lose a lock.
+pub fn may_give_up(call: SystemCall) -> bool {
+    requests() > 0 && (call.number == SYS_flock || may_take(call) || call.ended().is_some())
+}
+
 /// Whether it is a call that takes or gives up a lock, and does not wait.
 pub fn may_try(call: SystemCall) -> bool {
     let command = call.arguments[1] as c_int;

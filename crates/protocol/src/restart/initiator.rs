@@ -181,6 +181,9 @@ impl<D: Driver> Initiator<'_, D> {
         self.follow_output()?;
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
+            if matches!(order, Order::Go) && self.is_in_section()? {
+                term.say(Remark::Restart(&cause, self.manifest.cost));
+            }
             let Err(what) = self.ask(order).await? else { continue };
             if what == HAS_ENDED {
                 // A worker may have been killed, and only its own member knows. That one does not answer, but votes.
@@ -237,14 +240,22 @@ impl<D: Driver> Initiator<'_, D> {
         }
     }
 
+    /// Whether the job goes back into a lock's section. That may be refused until its workers have their locks again.
+    fn is_in_section(&self) -> Result<bool, Over> {
+        let has_section =
+            |it: &super::Heritage| it.manifest.ending.is_none() && it.undo.has_section_at(it.manifest.id);
+        self.term.change(|state| state.heritage.iter().any(has_section))
+    }
+
     fn announce(&self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
-        term.say(match &manifest.ending {
+        match &manifest.ending {
             Some(ending) if manifest.id.founder != term.incarnation().founder.boot => {
-                Remark::HadEnded(ending.status)
+                term.say(Remark::HadEnded(ending.status))
             }
-            _ => Remark::Restart(cause, manifest.cost),
-        });
+            _ if self.is_in_section()? => {}
+            _ => term.say(Remark::Restart(cause, manifest.cost)),
+        }
         if term.incarnation().lacks_copies(rules.job.copies.into()) {
             term.say(Remark::FewerCopies);
         }

@@ -63,7 +63,7 @@ pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use undo::{
-    Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Reading, Record, Seen, Traits,
-    UndoLog, Version, Was, Wing,
+    Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Process, Reading, Record, Seen,
+    Taking, Traits, UndoLog, Version, Was, Wing,
 };
 pub use undo::{ChildsDeed, Trace};

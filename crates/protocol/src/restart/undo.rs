@@ -177,6 +177,30 @@ pub struct Attempt {
     pub number: u64,
 }
 
+/// How it is to be told who has taken a name away, if the log never hears.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Taking {
+    /// The name.
+    pub place: Place,
+    /// The [boot](super::Peer::boot) of its machine's warden.
+    pub warden: u64,
+    /// Whether that makes the call itself, and so knows its outcome for as long as it lives.
+    pub is_wardens: bool,
+    /// The name in a [bin](Record::Bin) that says how far the call has come.
+    pub receipt: Option<OsString>,
+}
+
+/// Where a warden runs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Process {
+    /// Which warden.
+    pub peer: super::Peer,
+    /// Stands for the running kernel.
+    pub kernel: u32,
+    /// The inode of its namespace of process ids, and its id there.
+    pub id: (u64, u32),
+}
+
 /// A lock on a file, which a worker has tried to take without waiting, or has had at a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lock {
@@ -329,12 +353,18 @@ pub enum Record {
     Locked(Lock),
     /// It does not have it any more.
     Unlocked(Lock),
+    /// A worker has asked for this lock by a call that waits, and so may have it.
+    Awaited(Lock),
+    /// The file with this name was locked as the job went back, perhaps by a lost machine. This outlasts every checkpoint.
+    MayBeKept(OsString),
     /// A worker had this lock as the interval began, and takes it again if the job goes back to there.
     Held(Lock),
     /// It had asked for a lock that guards other files at this time, which was so long before.
     Guarding(Seen, Duration),
     /// Some worker had found this since then, and it was still so as the interval began.
     Guarded(Place, Question, Box<Answer>),
+    /// One machine had found too much for that.
+    TooManyGuarded,
     /// A threads program has asked for its process id, which is this. It outlasts every checkpoint.
     KnowsId(i32),
     /// Its `main` has been brought back with this one.
@@ -385,21 +415,12 @@ pub enum Record {
     Workplace(OsString, u64, Seen),
     /// What the command with this [boot](super::Peer::boot) gives a worker, encoded. This outlasts every checkpoint.
     Surroundings(u64, Arc<ByteBuf>),
-    /// This rank, or `main`, has first been started by that command. So does this.
-    Began(WorkerId, u64),
+    /// This rank, or `main`, has first been started by that warden's command. So does this.
+    Began(WorkerId, super::Peer),
     /// This rank, or `main`, has set this signal's action so many times, and has it blocked or not.
     Readied(WorkerId, i32, [u8; 2]),
-    /// A call is to take a name away by a rename, which tells it from another program's. Then it has [`Self::Won`].
-    Taking {
-        /// Which call.
-        attempt: Attempt,
-        /// The name.
-        place: Place,
-        /// What has it now.
-        birth: Birth,
-        /// Its next name.
-        to: OsString,
-    },
+    /// A call is to take away a name that the job has not touched before. If it does, it has [`Self::Won`].
+    Taking(Attempt, Box<Taking>),
     /// This name has come or gone while the job still had the locks of [`Self::Guarding`], so they do not guard it.
     Unguarded(OsString),
     /// With `--data`: the program has had this signal from outside.
@@ -414,19 +435,10 @@ pub enum Record {
     Wing(Box<Wing>),
     /// All have been.
     HandedBack,
-    /// Calls that take a name away may need this directory of a warden's.
-    Bin(OsString),
-    /// One is to go by way of a link there, which then tells that it has been made. Then it has [`Self::Won`].
-    Removing {
-        /// Which call.
-        attempt: Attempt,
-        /// The name.
-        place: Place,
-        /// That link.
-        turnstile: OsString,
-        /// Stands for the kernel that runs the worker.
-        kernel: u32,
-    },
+    /// Calls by name may go through this directory, of the warden with this [boot](super::Peer::boot).
+    Bin(OsString, u64),
+    /// A warden is about to log something in this interval.
+    Warden(Process),
     /// This is the log of an [earlier](Self::Earlier) checkpoint, from before this signal.
     Forgetting(i32),
     /// With `--data`: these are to be among the next checkpoint's [marks](super::Premises::asked).
@@ -458,7 +470,7 @@ impl Record {
             | Self::Found(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
-            Self::Guarding(..) | Self::Guarded(..) | Self::Unguarded(_) | Self::Taking { .. } => None,
+            Self::Guarding(..) | Self::Guarded(..) | Self::Unguarded(_) | Self::Taking(..) => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned | Self::Childs(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => None,
@@ -468,13 +480,13 @@ impl Record {
             | Self::PutBack
             | Self::Wing(_)
             | Self::HandedBack
-            | Self::Bin(_)
-            | Self::Removing { .. }
+            | Self::Bin(..)
+            | Self::Warden(_)
             | Self::Spared(_)
             | Self::Remade(..)
             | Self::Drawn(_) => None,
-            Self::ManyReadings | Self::TooManyReadings(_) | Self::Given { .. } => None,
-            Self::Forgetting(_) | Self::Asked(_) => None,
+            Self::ManyReadings | Self::TooManyGuarded | Self::TooManyReadings(_) | Self::Given { .. } => None,
+            Self::Forgetting(_) | Self::Asked(_) | Self::Awaited(_) | Self::MayBeKept(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
@@ -522,6 +534,7 @@ impl Record {
                 | Self::Surroundings(..)
                 | Self::Began(..)
                 | Self::Parted(..)
+                | Self::MayBeKept(_)
         )
     }
 
@@ -533,7 +546,6 @@ impl Record {
             | Self::Linked(_, birth)
             | Self::Uncopied(_, birth, _)
             | Self::Vacated { birth, .. }
-            | Self::Taking { birth, .. }
             | Self::Found(_, Stamp { birth, .. }) => &mut birth.inode,
             Self::Writing(burst) => &mut burst.found.birth.inode,
             Self::Wrote(end) => &mut end.left.birth.inode,
@@ -660,7 +672,7 @@ impl UndoLog {
     /// The directories of each [`Record::Bin`].
     pub fn bins(&self) -> BTreeSet<PathBuf> {
         self.records()
-            .filter_map(|it| if let Record::Bin(path) = it { Some(path.into()) } else { None })
+            .filter_map(|it| if let Record::Bin(path, _) = it { Some(path.into()) } else { None })
             .collect()
     }
 
@@ -697,6 +709,11 @@ impl UndoLog {
     /// Those that were made between this checkpoint and the next attempt at one.
     pub fn records_after(&self, checkpoint: CheckpointId) -> impl Iterator<Item = &Record> {
         self.0.iter().filter(move |(interval, _)| *interval == checkpoint).map(|(_, record)| record)
+    }
+
+    /// Whether a worker had a lock that [guards other files](Record::Guarding) at this checkpoint.
+    pub fn has_section_at(&self, checkpoint: CheckpointId) -> bool {
+        self.records_after(checkpoint).any(|it| matches!(it, Record::Guarding(..)))
     }
 
     /// The locks that workers had at this checkpoint.

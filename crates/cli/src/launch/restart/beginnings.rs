@@ -11,7 +11,7 @@ use crate::launch::nodes;
 use lockclock_node::program::{Earlier, Surroundings};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::restart::{Driver, Over, Record};
+use lockclock_protocol::restart::{Driver, Over, Peer, Record};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
@@ -29,7 +29,7 @@ fn decode<T: DeserializeOwned>(bytes: &ByteBuf) -> T {
 /// What the log says of the first starts: each worker's command, and each command's surroundings.
 #[derive(Default)]
 struct Starts {
-    commands: BTreeMap<WorkerId, u64>,
+    commands: BTreeMap<WorkerId, Peer>,
     surroundings: BTreeMap<u64, Arc<ByteBuf>>,
 }
 
@@ -66,7 +66,7 @@ pub fn note_start(term: &Term, worker: WorkerId) -> Result<(), Over> {
             let own =
                 || Record::Surroundings(command, encode(&Surroundings::own(nodes::environment(setting))));
             let own = (!starts.surroundings.contains_key(&command)).then(own);
-            own.into_iter().chain([Record::Began(worker, command)]).collect()
+            own.into_iter().chain([Record::Began(worker, term.me())]).collect()
         }
         other => {
             outcome = other.map(drop);
@@ -76,12 +76,19 @@ pub fn note_start(term: &Term, worker: WorkerId) -> Result<(), Over> {
     outcome
 }
 
+/// Whether a worker has first been started by another machine's own command.
+pub fn has_moved(term: &Term, worker: WorkerId) -> Result<bool, Over> {
+    let first = |state: &mut State| Starts::of(term, state).commands.get(&worker).copied();
+    Ok(term.warden.streams == Streams::Own
+        && term.with(first)?.is_some_and(|it| it.machine != term.me().machine))
+}
+
 /// What this incarnation's nodes must know to start their workers.
 pub fn earlier(term: &Term) -> Earlier {
     let (Starts { commands, surroundings }, mains_id) = term.warden.with(|state| {
         (Starts::of(term, state), state.logic.heritage.as_ref().and_then(|it| it.undo.known_id()))
     });
-    let workers_of = |command| commands.iter().filter(|it| *it.1 == command).map(|it| *it.0).collect();
+    let workers_of = |command| commands.iter().filter(|it| it.1.boot == command).map(|it| *it.0).collect();
     let others = surroundings.iter().filter(|it| *it.0 != term.me().boot);
     Earlier {
         starts: others.map(|(&command, bytes)| (decode(bytes), workers_of(command))).collect(),

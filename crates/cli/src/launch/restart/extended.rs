@@ -19,8 +19,9 @@ use std::time::Duration;
 /// A machine that is cut off from the job may be cut off from the file server too.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// By the device and inode of each file that the job has used here, the descriptors that were ready to extend it at the first use.
-type Extended = BTreeMap<(u64, u64), Vec<RawFd>>;
+/// By the device and inode of each file that the job has used here, the descriptors that stood at its end at the first use, each with
+/// whether it is known to be used for writing. One that can read may stand in a list, whose rest the script would skip.
+type Extended = BTreeMap<(u64, u64), Vec<(RawFd, bool)>>;
 
 fn extended() -> MutexGuard<'static, Extended> {
     static EXTENDED: Mutex<Extended> = Mutex::new(Extended::new());
@@ -38,19 +39,32 @@ pub fn note_use(term: &Term, pid: u32, file: RawFd) {
     if extended().contains_key(&identity) {
         return;
     }
-    // One that can read may stand in a list, whose rest the script would skip.
-    let extends = |own: &BorrowedFd| {
-        fcntl_getfl(own).is_ok_and(|it| it & OFlags::RWMODE == OFlags::WRONLY && !it.contains(OFlags::APPEND))
-            && fstat(own)
-                .is_ok_and(|it| (it.st_dev, it.st_ino) == identity && tell(own) == Ok(it.st_size as u64))
+    let at_end = |own: BorrowedFd| {
+        let flags = fcntl_getfl(own).ok().filter(|it| !it.contains(OFlags::APPEND))? & OFlags::RWMODE;
+        let status = fstat(own).ok().filter(|it| (it.st_dev, it.st_ino) == identity)?;
+        (flags != OFlags::RDONLY && tell(own) == Ok(status.st_size as u64))
+            .then(|| (own.as_raw_fd(), flags == OFlags::WRONLY))
     };
-    let numbers = passed_on().filter(extends).map(|it| it.as_raw_fd()).collect();
+    let numbers = passed_on().filter_map(at_end).collect();
     extended().entry(identity).or_insert(numbers);
+}
+
+/// To be called before a worker writes to any file.
+pub fn note_write(pid: u32, file: RawFd) {
+    if extended().values().flatten().any(|it| !it.1)
+        && let Ok(written) = stat(format!("/proc/{pid}/fd/{file}"))
+    {
+        extended()
+            .get_mut(&(written.st_dev, written.st_ino))
+            .into_iter()
+            .flatten()
+            .for_each(|it| it.1 = true);
+    }
 }
 
 /// To be called by a command that leaves a job whose end it has not heard of.
 pub fn move_to_ends() {
-    let numbers = Vec::from_iter(extended().values().flatten().copied());
+    let numbers = Vec::from_iter(extended().values().flatten().filter(|it| it.1).map(|it| it.0));
     if numbers.is_empty() {
         return;
     }

@@ -432,6 +432,7 @@ impl Host for Machine {
             return Ok(());
         }
         term.warden.end_leftovers();
+        super::attempts::await_calls(&term.warden);
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
         }
@@ -463,7 +464,7 @@ impl Host for Machine {
             let has_new_disks = !neighbours.any(|it| heritage.manifest.savers.contains(it));
             if !is_trusted {
                 files::check_written(&duty, |place| is_resumed || has_new_disks && place.disks.is_some())?;
-                files::claims::check_removals(&heritage.undo)?;
+                files::claims::check(&duty, &heritage.undo, self.term.me(), &incarnation.members)?;
                 files::check_workplaces(&heritage.undo, self.term.me(), incarnation.founder)?;
             }
             if is_resumed && !is_trusted {
@@ -479,10 +480,28 @@ impl Host for Machine {
                 if heritage.manifest.roster.is_none() {
                     files::given::check(&heritage.undo, me)?;
                 }
-                sections::check(heritage, me, &self.term.warden.setting.ends.outputs())?;
+                sections::check(
+                    heritage,
+                    me,
+                    &incarnation.members,
+                    &self.term.warden.setting.ends.outputs(),
+                )?;
                 files::check_links(&heritage.undo, me, &incarnation.members)?;
             }
             self.check_others(&duty, heritage)?;
+            if is_trusted {
+                duty.silent.clear();
+            }
+            let machines = self.term.warden.setting.job.machines;
+            files::restorers::check(
+                &duty,
+                &heritage.undo,
+                incarnation,
+                self.term.me(),
+                machines,
+                is_trusted,
+            )?;
+            files::fences::check(&duty, &heritage.undo, &self.is_own_process())?;
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members)?;
             self.announce_earlier(&duty, heritage, is_trusted).map(|()| duty)
         };
@@ -529,15 +548,25 @@ impl Host for Machine {
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
         let users = Users::new(&heritage.undo, &is_own);
         let undoing = Undoing::new(&duty, &users, &aside);
+        let flags = files::restorers::Flags::new(&duty, &term.incarnation, term.me());
+        let await_lease = || loop {
+            flags.raise();
+            if term.with(|state| state.logic.agreement.lease_left(term.warden.now()).is_some())? {
+                return Ok(());
+            }
+            flags.lower();
+            self.await_lease()?;
+        };
         // The log may have the only copy of some files, and would end with the job.
         self.outlast("some files may be neither as they were nor as the program has left them", || {
-            match undoing.run(&heritage.undo, &mut guards, || self.await_lease()) {
+            match undoing.run(&heritage.undo, &mut guards, await_lease) {
                 Ok(spared) => report.spared = spared,
                 Err(Failure::Obstacle(what)) if undoing.may_succeed_later() => return Ok(Some(what)),
                 Err(failure) => return Err(failure),
             }
             Ok(None)
         })?;
+        drop(flags);
         // Other members may have yet to put back what these guard.
         (self.guards, self.lock_files) = (guards, undoing.lock_files());
         report.copies = files::copies(&duty);
@@ -583,6 +612,8 @@ impl Host for Machine {
         heritage.iter().for_each(renew_caches);
         heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
         let log = heritage.map(|it| it.undo);
+        let in_doubt = log.iter().flat_map(|it| locks::in_doubt(it, term.me(), &term.incarnation.members));
+        complete(term.log(interval, in_doubt.collect()))?;
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
         recorder.to_be_remade = log.as_ref().map(files::to_be_remade).unwrap_or_default();
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
@@ -616,7 +647,17 @@ impl Host for Machine {
         if self.term.incarnation.shares.is_empty() {
             return Ok(());
         }
-        self.await_workers(|phase| !matches!(phase, Phase::Unborn(_)))
+        self.await_workers(|phase| !matches!(phase, Phase::Unborn(_)))?;
+        // Only now do the workers have their locks again.
+        let (term, setting) = (&self.term, &self.term.warden.setting);
+        let is_in_section = |it: &&Heritage| it.undo.has_section_at(it.manifest.id);
+        match term.with(|state| state.logic.heritage.as_ref().filter(is_in_section).cloned())? {
+            Some(heritage) if setting.variable(files::TRUST_VARIABLE).is_none() => {
+                sections::check(&heritage, term.me(), &term.incarnation.members, &setting.ends.outputs())
+                    .map_err(Failure::Obstacle)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_childless(&self) -> Result<(), Failure> {

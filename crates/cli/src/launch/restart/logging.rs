@@ -1,8 +1,9 @@
 //! Bringing what a machine's recorder finds into the undo log.
 
-use super::files::{Recorder, stash};
+use super::files::{Recorder, silence, stash};
 use super::state::{Term, complete};
 use lockclock_protocol::restart::{Driver, Over, Record};
+use std::time::Duration;
 
 /// Returns once every member has what the recorder `finds`, and tells whether that is then settled.
 pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<bool, Over> {
@@ -10,7 +11,10 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
     let mut recorder = recorder.lock().expect("a panic aborts");
     let uncopied = term.with(|state| std::mem::take(&mut state.logic.run.uncopied))?;
     uncopied.into_iter().for_each(|file| recorder.uncopied.add(file));
-    let records = finds(&mut recorder);
+    let mut records = finds(&mut recorder);
+    if !records.is_empty() && !std::mem::replace(&mut recorder.is_introduced, true) {
+        records.insert(0, Record::Warden(silence::own_process(term.me())));
+    }
     if let Some(path) = &recorder.stale_input {
         return Err(term.stop(format!(
             "{} has changed since the program read it before going back, and no child has made it again",
@@ -29,4 +33,12 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
     }
     recorder.note_logged();
     Ok(recorder.is_settled())
+}
+
+/// Waits until the warden has a lease, and gives its end on the workers' clock.
+pub fn await_lease(term: &Term) -> Result<Duration, Over> {
+    // That clock is read first, so that a freeze between the two readings can only shorten the lease.
+    term.wait(|state| {
+        Some(lockclock_sys::warden::since_boot() + state.logic.agreement.lease_left(term.warden.now())?)
+    })
 }

@@ -21,6 +21,7 @@
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
+mod attempts;
 mod beginnings;
 mod boards;
 mod budget;

@@ -1,8 +1,15 @@
 //! The offsets of the files that the job's command was given besides its three streams, and in which its script may go on.
 //!
-//! Where each machine has its own command, a `main` that has moved no longer shares them with the first machine's. So its warden keeps a
-//! descriptor of each, and sends their offsets ahead of its word that the job has ended. The first machine's warden waits for that word.
+//! Where each machine has its own command, a worker that has moved no longer shares them with the script that started it. That script may
+//! be cut off and go on at any moment, so the job stops before such a worker uses an offset.
+//!
+//! The offsets that `main` has brought along still count at the job's end. So its warden keeps a descriptor of each, and sends them ahead
+//! of its word that the job has ended. The first machine's warden waits for that word.
 
+use super::beginnings::has_moved;
+use super::files::TRUST_VARIABLE;
+use super::files::sight::flags_of;
+use super::logging::record;
 use super::network::LastOffsets;
 use super::run::Followed;
 use super::state::{State, Term, Warden};
@@ -52,7 +59,41 @@ pub fn receive(
     term.with(|state| _ = state.run.workers.followed.files.insert(number, (file, unused_at)))
 }
 
-/// To be called before a worker uses an inherited file. After going back to the start, `main` has this command's own.
+/// Stops the job, unless the user vouches that no script goes on in the file that was given under this number.
+fn refuse_parting(term: &Term, number: RawFd) -> Result<(), Over> {
+    if term.warden.setting.variable(TRUST_VARIABLE).is_some() {
+        return Ok(());
+    }
+    Err(term.stop(format!(
+        "the program has moved to another machine, and would go on in the file on descriptor {number}, whose offset it had shared with \
+         the script that started it; open that with >>, or by its name. If no script uses it again, set {TRUST_VARIABLE}=1"
+    )))
+}
+
+/// To be called before a copy goes on from its offset in a `file` that it has had to open for itself.
+pub fn before_parting(term: &Term, worker: WorkerId, file: (String, RawFd)) -> Result<(), Over> {
+    refuse_parting(term, file.1)?;
+    record(term, |_| vec![Record::Parted(worker, file.clone())])?;
+    let is_rival = |it: &Record| matches!(it, Record::Parted(other, its) if *other != worker && *its == file);
+    if term.with(|state| state.logic.heritage.iter().any(|it| it.undo.records().any(is_rival)))? {
+        return Err(term.stop(format!(
+            "ranks that had one offset in the file on descriptor {} have moved, and would each go on from the same place; open it \
+             with >>, or use pread and pwrite",
+            file.1
+        )));
+    }
+    Ok(())
+}
+
+/// To be called before a worker or its child uses the offset of a file that this machine's command was given. After going back to
+/// the start, a worker has those in the place of its first command's.
+pub fn before_use(term: &Term, worker: WorkerId, pid: u32, file: RawFd) -> Result<(), Over> {
+    let appends = || flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND != 0);
+    let may_have_moved = term.incarnation.number > 0 && term.warden.streams == Streams::Own;
+    if may_have_moved && !appends() && has_moved(term, worker)? { refuse_parting(term, file) } else { Ok(()) }
+}
+
+/// To be called when a worker uses an inherited file, so that its last offset is passed on.
 pub fn note_use(term: &Term, worker: WorkerId, pid: u32, file: RawFd) -> Result<(), Over> {
     if term.command().0 == 0 || worker != WorkerId(0) {
         return Ok(());

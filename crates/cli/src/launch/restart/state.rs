@@ -25,7 +25,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -43,6 +43,8 @@ pub struct Warden {
     pub folder: Option<Folder>,
     /// Held, before the state's lock, while the undo log or the heritage is changed both there and in memory.
     journal: Mutex<()>,
+    /// Held for reading while it removes or renames for a worker.
+    pub calls: RwLock<()>,
     /// The stashes that it has made, each with its interval. The log may never hear of one.
     stashes: Mutex<Vec<(restart::CheckpointId, PathBuf)>>,
     started: Instant,
@@ -141,6 +143,7 @@ impl Warden {
             report,
             folder,
             journal: Mutex::new(()),
+            calls: RwLock::default(),
             stashes: Mutex::default(),
             started: Instant::now(),
             state,

@@ -1,14 +1,14 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
-use super::files::{Recorder, claims, inodes, looks, resolve, sections};
+use super::files::{Recorder, inodes, looks, resolve, sections};
 use super::lineage::bears_mark;
-use super::logging::record;
+use super::logging::{await_lease, record};
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use super::vdso;
-use super::{beginnings, inquiries, offsets, watcher};
+use super::{attempts, beginnings, inquiries, offsets, watcher};
 use crate::threads;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
@@ -54,7 +54,7 @@ impl Door {
         let (watching, door) = (term.clone(), for_children.try_clone()?);
         threads::spawn(move || watcher::admit(&watching, &door));
         let (term, accepting) = (term.clone(), listener.try_clone()?);
-        for chore in [hash_inputs, watch_locks, watch_listings, super::user_signals::pass_on] {
+        for chore in [hash_inputs, watch_locks, watch_looks, super::user_signals::pass_on] {
             let term = term.clone();
             threads::spawn(move || chore(&term));
         }
@@ -129,6 +129,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             if let Change::Bytes(file, bytes) = &change { Some((*file, bytes.clone())) } else { None };
         let file =
             if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
+        file.into_iter().for_each(|file| super::extended::note_write(pid, file));
         let mut needs_flush = false;
         record(term, |recorder| {
             let records = recorder.prepare_burst(term.me(), id, pid, change, writer);
@@ -166,6 +167,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Change(change) => {
                 if let Change::InheritedOffset(file) = change {
+                    offsets::before_use(term, id, pid, file)?;
                     offsets::note_use(term, id, pid, file)?;
                     super::extended::note_use(term, pid, file);
                 }
@@ -173,39 +175,28 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 grant()?;
                 settle(is_settled)?;
             }
-            FromWorker::Attempt { number, change, can_mark } => {
-                let can_mark = can_mark
-                    && !matches!(&change, Change::Directory(name) if resolve(pid, name).is_some_and(|it| claims::loses_setgid(&it)));
-                let claimed = claims::name_claimed_by(pid, &change);
-                let mut is_taken = false;
-                let (attempt, mut is_marked, mut route) = (Attempt { connection, number }, false, None);
-                let (_, lease) = while_unmade(term, attempt, |recorder| {
-                    let mut records = recorder.prepare_attempt(attempt, id, pid, change.clone());
-                    is_taken = claimed.is_some_and(|path| recorder.has_found_taken(&path));
-                    if matches!(change, Change::Move(..) | Change::Removal(_)) {
-                        route = recorder.mark_taking(attempt, pid, &change, can_mark, &mut records);
-                    } else if can_mark {
-                        records.extend(recorder.mark(attempt).inspect(|_| is_marked = true));
-                    }
-                    records
-                })?;
-                let answer = if is_taken {
-                    ToWorker::Taken
-                } else if let Some(route) = route {
-                    route.answer(lease)
-                } else if is_marked {
-                    ToWorker::Mark(lease)
-                } else {
-                    ToWorker::Lease(lease)
-                };
-                warden::send(socket, &encode(&answer)).map_err(|_| Over)?
+            FromWorker::Attempt { number, change, can_mark, flags } => {
+                let answer = attempts::answer(
+                    term,
+                    Attempt { connection, number },
+                    (id, pid),
+                    &change,
+                    can_mark,
+                    flags,
+                )?;
+                warden::send(socket, &encode(&answer)).map_err(|_| Over)?;
+                if matches!(answer, ToWorker::Took(_)) {
+                    settle_looks()?;
+                }
             }
             FromWorker::Kept(number) => settle(record(term, |it| it.keep(Attempt { connection, number }))?)?,
             FromWorker::Refused(number) => {
-                let attempt = Attempt { connection, number };
-                let (is_settled, lease) = while_unmade(term, attempt, |recorder| recorder.withdraw(attempt))?;
-                warden::send(socket, &encode(&ToWorker::Lease(lease))).map_err(|_| Over)?;
+                let is_settled = attempts::withdraw(term, Attempt { connection, number })?;
+                grant()?;
                 settle(is_settled)?;
+            }
+            FromWorker::AskWay(name) => {
+                warden::send(socket, &encode(&attempts::way_to(term, pid, &name)?)).map_err(|_| Over)?
             }
             FromWorker::Signalled(time) => term.with(|state| state.note_sigterm(time)).and_then(|()| go())?,
             FromWorker::Board(address) => {
@@ -244,7 +235,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 record(term, |_| vec![Record::Drawn(draw(number, has_ended))]).and_then(|_| grant())?
             }
             FromWorker::Parted(command, number) => {
-                note_parted(term, id, (command, number)).and_then(|()| grant())?
+                offsets::before_parting(term, id, (command, number)).and_then(|()| grant())?
             }
             FromWorker::AskOffsets => {
                 let answer = ToWorker::Offsets(offsets::are_logged(term)?);
@@ -399,33 +390,6 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     send(&vdso)
 }
 
-/// Logs the records of an attempt that has changed nothing so far, and gives its worker's lease too. If the incarnation ends
-/// first, the next is told of that attempt.
-fn while_unmade(
-    term: &Term,
-    attempt: Attempt,
-    finds: impl FnOnce(&mut Recorder) -> Vec<Record>,
-) -> Result<(bool, Duration), Over> {
-    term.warden.with(|state| state.logic.unmade.insert(attempt));
-    let (is_settled, lease) = (record(term, finds)?, await_lease(term)?);
-    term.with(|state| state.logic.unmade.remove(&attempt))?;
-    Ok((is_settled, lease))
-}
-
-/// Logs that a rank goes on by itself in an inherited file. The job stops if another that had the same offset has done so.
-fn note_parted(term: &Term, rank: WorkerId, file: (String, i32)) -> Result<(), Over> {
-    record(term, |_| vec![Record::Parted(rank, file.clone())])?;
-    let is_rival = |it: &Record| matches!(it, Record::Parted(other, its) if *other != rank && *its == file);
-    if term.with(|state| state.logic.heritage.iter().any(|it| it.undo.records().any(is_rival)))? {
-        return Err(term.stop(format!(
-            "ranks that had one offset in the file on descriptor {} have moved, and would each go on from the same place; open it \
-             with >>, or use pread and pwrite",
-            file.1
-        )));
-    }
-    Ok(())
-}
-
 /// Logs a record, if the program knows no process id, or one for which it `is_due`.
 fn record_id(term: &Term, new: Record, is_due: impl FnOnce(i32) -> bool) -> Result<(), Over> {
     let known = term.with(|state| state.logic.heritage.as_ref()?.undo.known_id())?;
@@ -459,8 +423,8 @@ fn watch_locks(term: &Term) -> Result<(), Over> {
     }
 }
 
-/// Tells the log of the names that come and go while the job is still in the sections of its last checkpoint.
-fn watch_listings(term: &Term) -> Result<(), Over> {
+/// Tells the log of the names that change while the job is still in the sections of its last checkpoint.
+fn watch_looks(term: &Term) -> Result<(), Over> {
     loop {
         let recorder = term.with(|state| state.run.workers.recorder.clone())?;
         let open = Some(recorder.lock().expect("a panic aborts"))
@@ -471,13 +435,13 @@ fn watch_listings(term: &Term) -> Result<(), Over> {
             // Only a whole checkpoint has every machine's sections.
             let guarded = term.with(|state| {
                 let heritage = state.logic.heritage.as_ref().filter(|it| it.manifest.id == interval)?;
-                Some(sections::listings(&heritage.undo, interval, term.me().disks))
+                Some(sections::guarded(&heritage.undo, interval, term.me().disks))
             })?;
-            if let Some((count, listings)) = guarded {
-                let (start, names) = (Instant::now(), sections::changed_in(&listings));
+            if let Some((count, looks)) = guarded {
+                let (start, names) = (Instant::now(), sections::changed_in(&looks));
                 rest = rest.max(start.elapsed() * LISTING_REST);
                 // With nothing to watch, it is as if the sections had ended.
-                let count = if listings.is_empty() { 0 } else { count };
+                let count = if looks.is_empty() { 0 } else { count };
                 record(term, |it| {
                     if it.interval == interval { it.sections.note_changed(count, names) } else { Vec::new() }
                 })?;
@@ -540,10 +504,4 @@ fn has_more_to_say(socket: &UnixStream) -> bool {
     let (mut ready, patience) =
         ([PollFd::new(socket, PollFlags::IN)], Recorder::SETTLING_TIME.try_into().ok());
     poll(&mut ready, patience.as_ref()).is_ok() && ready[0].revents() == PollFlags::IN
-}
-
-/// Waits until the warden has a lease, and gives its end on the workers' clock.
-fn await_lease(term: &Term) -> Result<Duration, Over> {
-    // That clock is read first, so that a freeze between the two readings can only shorten the lease.
-    term.wait(|state| Some(warden::since_boot() + state.logic.agreement.lease_left(term.warden.now())?))
 }

@@ -321,8 +321,7 @@ impl Descriptors {
                     ..
                 } => {
                     let explain = |error| complain(format!("{}: {error}", path.to_string_lossy()));
-                    let is_shared = is_rank() && !flags.contains(OFlags::APPEND);
-                    let parted = other_command.zip(*given).filter(|_| is_shared);
+                    let parted = other_command.zip(*given).filter(|_| !flags.contains(OFlags::APPEND));
                     let given =
                         twin.map(borrow).or(given.and_then(|number| extras.get(&number)).map(AsFd::as_fd));
                     // A rank that has ended may have used it, and a new command's offset knows nothing of that.
@@ -335,8 +334,8 @@ impl Descriptors {
                         (outcome, _) => outcome.map_err(explain)?,
                     };
                     let now = fstat(&file)?;
-                    if let Some((command, number)) = parted {
-                        inherited::note_parted(now.st_ino, command, number);
+                    if let Some((command, given)) = parted {
+                        inherited::note_parted(now.st_ino, *number, command, given);
                     }
                     if let Proof::Identity(old, _) = proof
                         && Identity::of(file.as_fd())? != *old

@@ -1,9 +1,10 @@
 //! A file that is made with `O_EXCL`, or a directory, may be a claim for which another job is racing. If this machine is lost
 //! around that call, going back must know whose it is. So it is made with the sticky bit, and has that until the log says that it
-//! is this job's. A removal may be a claim too, so a bin of the warden's has the link that it went through for as long, or else the file.
+//! is this job's. A removal or a rename may be a claim too, so the warden makes those itself.
 
 use crate::base::context::Flag;
 use crate::base::system_call::{SystemCall, borrow};
+use crate::restart::effects;
 use libc::*;
 use lockclock::runtime;
 use lockclock_sys::warden::{CLAIM_MARK, Change, Name};
@@ -14,41 +15,27 @@ use std::os::fd::RawFd;
 /// Whether a file server has dropped the mark.
 static IS_IN_VAIN: Flag = Flag::new();
 
-/// Whether the bin has been out of reach, as beyond a project's quota.
-static HAS_NO_BIN: Flag = Flag::new();
-
-pub(super) fn can_bin(call: SystemCall) -> bool {
-    !HAS_NO_BIN.get() && [SYS_unlink, SYS_unlinkat, SYS_rmdir].contains(&call.number)
-}
-
-/// Renames what such a call would remove to this name, which ends with a zero.
-pub(super) fn bin(call: SystemCall, name: &[u8]) -> Result<usize, Errno> {
-    let ([first, second, flags, ..], here) = (call.arguments, AT_FDCWD as usize);
-    if call.number == SYS_rmdir || call.number == SYS_unlinkat && flags as c_int != 0 {
-        return Err(Errno::NOTDIR);
-    }
-    let [directory, path] = if call.number == SYS_unlink { [here, first] } else { [first, second] };
-    // SAFETY: both are strings.
-    let rename =
-        unsafe { SystemCall::new(SYS_renameat, [directory, path, here, name.as_ptr().expose_provenance()]) };
-    rename.make_raw().inspect_err(|&error| HAS_NO_BIN.set(error == Errno::XDEV))
-}
-
-/// Has a link say again that no call has gone through it.
-pub(super) fn reset_turnstile(name: &[u8]) {
-    let never = [timespec { tv_sec: 0, tv_nsec: 0 }; 2];
-    let [name, never] = [name.as_ptr().expose_provenance(), never.as_ptr().expose_provenance()];
-    // SAFETY: they are a string and two times.
-    _ = unsafe {
-        SystemCall::new(SYS_utimensat, [AT_FDCWD as usize, name, never, AT_SYMLINK_NOFOLLOW as usize])
-    }
-    .make_raw();
-}
-
-/// Unlinks either in the bin. If that fails, it goes with the bin.
-pub(super) fn unlink_binned(name: Vec<u8>) {
-    // SAFETY: it is a string.
-    _ = unsafe { SystemCall::new(SYS_unlink, [name.as_ptr().expose_provenance()]) }.make_raw();
+/// The flags with which the warden may make this removal or rename. It has rights that a confined process has given up, and knows a
+/// name only by where that leads.
+pub(super) fn flags_for_warden(call: SystemCall, change: &Change) -> Option<u32> {
+    let is_plain = |name: &Name| {
+        let last = name.path.as_encoded_bytes().rsplit(|&it| it == b'/').find(|it| !it.is_empty());
+        (name.directory == AT_FDCWD || name.directory >= 0)
+            && name.path.len() < PATH_MAX as usize
+            && last.is_some_and(|it| it != b"." && it != b"..")
+    };
+    let are_plain = match change {
+        Change::Removal(name) => is_plain(name),
+        Change::Move(from, to) => is_plain(from) && is_plain(to),
+        _ => false,
+    };
+    Some(match call.number {
+        _ if !are_plain || effects::is_confined() => return None,
+        SYS_rmdir => AT_REMOVEDIR as u32,
+        SYS_unlinkat => call.arguments[2] as u32,
+        SYS_renameat2 => call.arguments[4] as u32,
+        _ => 0,
+    })
 }
 
 /// The same call with the mark in its mode, if it is one that makes such a thing.

@@ -1,42 +1,111 @@
-//! Calls that take a name away go there by way of a bin of the warden's. Going back removes the bins, so a machine that was frozen as it
-//! entered such a call, and wakes when the job has gone on without it, finds no way to the name.
+//! Calls that make a name, or change a mode or a time, go there by way of a bin of the warden's. Going back removes the bins, so a machine
+//! that was frozen as it entered such a call, and wakes when the job has gone on without it, finds no way to the name.
 
-use super::line::hold_lease;
-use crate::base::system_call::SystemCall;
+use super::line::{hold_lease, query};
+use crate::base::context::ProcessWide;
+use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
 use lockclock::runtime;
+use lockclock_sys::warden::{Change, FromWorker, ToWorker};
+use rustix::fs::{AtFlags, CWD, OFlags, fcntl_getfl, statat};
 use rustix::io::Errno;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
 
-/// Makes a `rename`, an `unlink` or an `rmdir` by this `way`, which leads to the root.
-pub(super) fn make(call: SystemCall, way: &[u8]) -> Result<usize, Errno> {
-    let names: &[(Option<usize>, usize)] = match call.number {
-        SYS_unlink | SYS_rmdir => &[(None, 0)],
-        SYS_unlinkat => &[(Some(0), 1)],
-        SYS_rename => &[(None, 0), (None, 1)],
-        SYS_renameat | SYS_renameat2 => &[(Some(0), 1), (Some(2), 3)],
-        _ => &[],
-    };
-    let lengthen = |&(directory, index): &(Option<usize>, usize)| {
-        let name = call.text(index).ok_or(Errno::FAULT)?.to_bytes_with_nul();
-        let start = match (name[0], directory.map_or(AT_FDCWD, |it| call.arguments[it] as c_int)) {
-            (0, _) => return Err(Errno::NOENT),
-            (b'/', _) => String::new(),
-            (_, AT_FDCWD) => "proc/thread-self/cwd/".into(),
-            (_, directory) => format!("proc/thread-self/fd/{directory}/"),
-        };
-        Ok((index, [way, start.as_bytes(), name].concat()))
-    };
-    let names = names.iter().map(lengthen).collect::<Result<Vec<_>, _>>()?;
-    // SAFETY: a string takes the place of a string, and outlives the call.
-    let call =
-        names.iter().fold(call, |call, it| unsafe { call.with(it.0, it.1.as_ptr().expose_provenance()) });
-    call.make_raw()
+/// A name for the root. Dropping a copy frees nothing, so that needs no care.
+pub(super) type Way = Arc<[u8]>;
+
+/// What the warden has answered for each device since the checkpoint.
+static WAYS: ProcessWide<BTreeMap<u64, Option<Way>>> = ProcessWide::new(BTreeMap::new());
+
+pub(super) fn before_checkpoint() {
+    WAYS.with(BTreeMap::clear);
 }
 
-/// The same, but if that fails it makes the call as it is, which alone can give its error.
-pub(super) fn make_anyhow(call: SystemCall, way: Vec<u8>) -> Result<usize, Errno> {
-    runtime::privately(move || make(call, &way)).or_else(|_| {
-        hold_lease();
-        call.make_raw()
+/// The way to the root that a change is to take, if it needs one and can have it.
+pub(super) fn way_for(change: &Change) -> Option<Way> {
+    use Change::{Creation, Directory, Link, Mode, Move, Removal};
+    let (Creation(name) | Directory(name) | Mode(name) | Removal(name) | Link(_, name) | Move(name, _)) =
+        change
+    else {
+        return None;
+    };
+    let (start, path) =
+        (if name.directory < 0 { CWD } else { borrow(name.directory) }, Path::new(&name.path));
+    let device =
+        match statat(start, path, if name.follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW }) {
+            // This only opens what is there. It is cut in a second step.
+            Ok(_) if name.follows && !matches!(change, Mode(_)) => return None,
+            Ok(it) => it.st_dev,
+            Err(_) => statat(start, path.parent()?.join("."), AtFlags::empty()).ok()?.st_dev,
+        };
+    WAYS.with(|all| all.get(&device).cloned()).unwrap_or_else(|| {
+        let ToWorker::Way(way) = query(&FromWorker::AskWay(name.clone())) else {
+            unreachable!("there is no other answer")
+        };
+        let way = way.map(|it| it.into_encoded_bytes().into());
+        WAYS.with(|all| all.entry(device).or_insert(way).clone())
     })
+}
+
+/// Nothing, for a call that has no name to lengthen.
+fn make_by(call: SystemCall, way: &[u8]) -> Option<Result<usize, Errno>> {
+    let [first, second, third, fourth, ..] = call.arguments;
+    let by_descriptor = |number, rest: [usize; 2]| {
+        fcntl_getfl(borrow(first as c_int)).ok().filter(|it| !it.contains(OFlags::PATH))?;
+        let name = [way, format!("proc/thread-self/fd/{}\0", first as c_int).as_bytes()].concat();
+        // SAFETY: the name is a string that outlives the call, and the rest is the program's own.
+        Some(
+            unsafe {
+                SystemCall::new(
+                    number,
+                    [AT_FDCWD as usize, name.as_ptr().expose_provenance(), rest[0], rest[1]],
+                )
+            }
+            .make_raw(),
+        )
+    };
+    let (directory, index) = match call.number {
+        SYS_fchmod => return by_descriptor(SYS_fchmodat, [second, 0]),
+        SYS_utimensat if second == 0 && fourth as c_int == 0 => {
+            return by_descriptor(SYS_utimensat, [third, 0]);
+        }
+        SYS_open | SYS_creat | SYS_mkdir | SYS_mknod | SYS_chmod | SYS_utime | SYS_utimes => (AT_FDCWD, 0),
+        SYS_unlink | SYS_rmdir | SYS_rename => (AT_FDCWD, 0),
+        SYS_symlink | SYS_link => (AT_FDCWD, 1),
+        SYS_openat | SYS_mkdirat | SYS_mknodat | SYS_fchmodat | SYS_fchmodat2 | SYS_utimensat
+        | SYS_futimesat => (first as c_int, 1),
+        SYS_unlinkat | SYS_renameat | SYS_renameat2 => (first as c_int, 1),
+        SYS_symlinkat => (second as c_int, 2),
+        SYS_linkat => (third as c_int, 3),
+        _ => return None,
+    };
+    let name = call.text(index).filter(|it| !it.is_empty())?.to_bytes_with_nul();
+    let start = match directory {
+        _ if name[0] == b'/' => String::new(),
+        AT_FDCWD => "proc/thread-self/cwd/".into(),
+        _ => format!("proc/thread-self/fd/{directory}/"),
+    };
+    let name = [way, start.as_bytes(), name].concat();
+    // SAFETY: a string takes the place of a string, and outlives the call.
+    Some(unsafe { call.with(index, name.as_ptr().expose_provenance()) }.make_raw())
+}
+
+/// Makes a call by this `way`, if it has one. If that may be why it fails, it is made `as_it_is`, which alone can give its error.
+pub(super) fn make(
+    call: SystemCall,
+    way: Option<&Way>,
+    as_it_is: impl FnOnce(SystemCall) -> Result<usize, Errno>,
+) -> Result<usize, Errno> {
+    match way.and_then(|way| runtime::privately(|| make_by(call, way))) {
+        Some(Err(
+            Errno::NOENT | Errno::NAMETOOLONG | Errno::LOOP | Errno::ACCESS | Errno::NOTDIR | Errno::STALE,
+        )) => {
+            hold_lease();
+            as_it_is(call)
+        }
+        Some(result) => result,
+        None => as_it_is(call),
+    }
 }

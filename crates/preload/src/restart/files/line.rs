@@ -6,6 +6,7 @@ use crate::restart::{ask, connect, is_active, or_wait};
 use libc::SIG_BLOCK;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, ToWorker, encode};
+use rustix::io::Errno;
 use std::ffi::OsString;
 use std::os::fd::RawFd;
 use std::sync::Mutex;
@@ -85,10 +86,8 @@ pub(super) fn notify(message: &FromWorker) {
 pub(super) enum Verdict {
     MayBeMade,
     IsToBeMarked,
-    /// By way of this name, which ends with a zero.
-    IsToBeBinned(Vec<u8>),
-    /// By this way, and through that link, whose name ends with a zero.
-    HasDetour(Vec<u8>, Option<Vec<u8>>),
+    /// The warden has made it.
+    HasEnded(Result<usize, Errno>),
     IsToBeFlushed,
     IsMade,
     IsTaken,
@@ -104,13 +103,11 @@ pub(super) fn ask_for_lease(message: &FromWorker) -> Verdict {
         LEASE_END.store(end.as_nanos() as u64, Relaxed);
         verdict
     };
-    let with_zero = |name: OsString| [name.as_encoded_bytes(), &[0]].concat();
     match query(message) {
         ToWorker::Lease(end) => until(end, Verdict::MayBeMade),
         ToWorker::Mark(end) => until(end, Verdict::IsToBeMarked),
-        ToWorker::Bin(end, name) => until(end, Verdict::IsToBeBinned(with_zero(name))),
-        ToWorker::Detour(end, way, link) => {
-            until(end, Verdict::HasDetour(way.into_encoded_bytes(), link.map(with_zero)))
+        ToWorker::Took(error) => {
+            Verdict::HasEnded(error.map_or(Ok(0), |it| Err(Errno::from_raw_os_error(it))))
         }
         ToWorker::Flush(end) => until(end, Verdict::IsToBeFlushed),
         ToWorker::Taken => Verdict::IsTaken,

@@ -10,7 +10,10 @@ use crate::base::system_call::{SystemCall, borrow};
 use crate::restart::{is_active, locks};
 use libc::*;
 use lockclock::runtime::{self, pause};
-use lockclock_sys::warden::{self, FromWorker, Inquiry, Manner, Measure, PAUSE_SIGNAL, Showing, ToWorker};
+use lockclock_sys::file_locks::{self, FileLock};
+use lockclock_sys::warden::{
+    self, Change, FromWorker, Inquiry, Manner, Measure, PAUSE_SIGNAL, Showing, ToWorker,
+};
 use rustix::fs::{AtFlags, CWD, fstat, statat, tell};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -25,12 +28,14 @@ use std::time::{Duration, SystemTime};
 static IS_IN_PRESENT: Flag = Flag::new();
 /// Whether it has been told of looks that may not be in the log yet.
 static HAS_UNLOGGED: Flag = Flag::new();
+/// Whether it may have yet to read of some.
+static HAS_UNHEARD: Flag = Flag::new();
 /// Whether the program has asked in vain for a lock or for input since the checkpoint. Going back cannot repeat that answer,
 /// so the program may then skip any look that it makes meanwhile.
 static IS_KEPT_WAITING: Flag = Flag::new();
 
-/// The inodes on which it has asked for a lock since then.
-static LOCKED: ProcessWide<BTreeSet<u64>> = ProcessWide::new(BTreeSet::new());
+/// The inodes on which it has asked for a lock since then, each with whether that call waits.
+static LOCKED: ProcessWide<BTreeSet<(u64, bool)>> = ProcessWide::new(BTreeSet::new());
 
 /// How a call looks, and the place of its path. A directory comes before that.
 fn manner_of(call: SystemCall) -> Option<(Manner, usize)> {
@@ -100,10 +105,18 @@ fn now() -> Option<SystemTime> {
 pub(super) fn note_request(call: SystemCall) {
     let tell = || {
         let inode = fstat(borrow(call.arguments[0] as RawFd)).ok()?.st_ino;
-        notify(&FromWorker::Locking(inode, now()?));
-        // The warden must not take this lock for one that the job has had all along.
-        if LOCKED.with(|inodes| inodes.insert(inode)) {
-            query(&FromWorker::Renew);
+        let held =
+            file_locks::held(rustix::process::getpid().as_raw_pid() as u32, call.arguments[0] as RawFd);
+        notify(&FromWorker::Locking(inode, now().filter(|_| held.is_some_and(|it| it.is_empty()))));
+        // The warden must not take this lock for one that the job has had all along. It hears of each try by itself.
+        let waits = !locks::may_try(call);
+        if LOCKED.with(|inodes| inodes.insert((inode, waits))) {
+            let any = FileLock { bytes: None, is_exclusive: true, is_posix: false };
+            query(&if waits {
+                FromWorker::Change(Change::Lock(call.arguments[0] as RawFd, any))
+            } else {
+                FromWorker::Renew
+            });
         }
         Some(HAS_UNLOGGED.replace(true))
     };
@@ -186,6 +199,7 @@ fn report(inquiry: Inquiry, is_there: bool, may_be_there: bool) {
         _ => return,
     };
     notify(&FromWorker::Found(inquiry, found));
+    HAS_UNHEARD.set(true);
     HAS_UNLOGGED.set(true);
 }
 
@@ -235,11 +249,22 @@ pub(super) fn note_wait(call: SystemCall, result: Result<usize, Errno>) {
     }
 }
 
-/// To be told of each of the program's calls. Whoever reads what it prints may go on to change what it has looked at.
+/// To be called when the warden has heard of a reading.
+pub(super) fn note_unlogged() {
+    HAS_UNLOGGED.set(true);
+}
+
+/// To be told of each of the program's calls. Whoever sees what it prints or sends may go on to change what it has looked at. The
+/// warden logs all that by itself before a change to a file.
 pub(super) fn before_call(call: SystemCall) {
-    let prints = [SYS_write, SYS_writev].contains(&call.number) && [1, 2].contains(&call.arguments[0]);
-    if prints && HAS_UNLOGGED.replace(false) {
+    let is_file = |it| fstat(borrow(it)).is_ok_and(|it| it.st_mode & S_IFMT == S_IFREG && it.st_nlink > 0);
+    let prints = |file: RawFd| HAS_UNLOGGED.get() && ([1, 2].contains(&file) || !is_file(file));
+    if call.outlet().is_some_and(prints) && HAS_UNLOGGED.replace(false) {
         tell_warden(&FromWorker::Flush);
+    }
+    // The warden must take what it has found under a lock for that.
+    if locks::may_give_up(call) && HAS_UNHEARD.replace(false) {
+        tell_warden(&FromWorker::Renew);
     }
 }
 

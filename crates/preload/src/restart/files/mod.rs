@@ -5,6 +5,7 @@
 mod changes;
 mod claims;
 mod detours;
+mod inputs;
 mod line;
 mod listings;
 mod looks;
@@ -36,7 +37,6 @@ use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL};
 use rustix::fs::{AtFlags, FileType, fstat, statat};
 use rustix::io::Errno;
-use std::cell::Cell;
 use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::AtomicU64;
@@ -62,14 +62,16 @@ impl SystemCall {
         let make = |call| if signalfd::concerns(call) { signalfd::make(call, make) } else { make(call) };
         let make = |call| if is_walk(call) { folders::follow(call, make) } else { make(call) };
         let result = own_output::make(self, make);
+        let result = result.inspect(|&result| inputs::after(self, result));
         // SAFETY: it has succeeded.
-        result.inspect(|_| unsafe { inodes::renumber(self) })
+        result.inspect(|&result| unsafe { inodes::renumber(self, result) })
     }
 }
 
 /// Whether a call must be made by [`SystemCall::make`].
 pub fn concerns(call: SystemCall) -> bool {
-    needs_care(call)
+    inputs::concerns(call)
+        || needs_care(call)
         || is_walk(call)
         || looks::concerns(call)
         || offsets::concerns(call)
@@ -83,6 +85,7 @@ pub fn before_call(call: SystemCall) {
     looks::note_request(call);
     if is_active() && !runtime::inside() && !is_child() {
         looks::before_call(call);
+        inputs::before_call(call);
         stakes::before_call(call);
     }
 }
@@ -91,6 +94,7 @@ pub fn before_call(call: SystemCall) {
 pub fn before_checkpoint() {
     looks::before_checkpoint();
     stakes::before_checkpoint();
+    detours::before_checkpoint();
     let marks = crate::base::asked_variables::take();
     if !marks.is_empty() {
         line::query(&FromWorker::Variables(marks));
@@ -151,7 +155,6 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
     // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
     // cut a write to a pipe short.
     let is_programs = !runtime::inside() || is_deputy();
-    let needs_no_bin = Cell::new(false);
     let make = || {
         if is_refused_rename(call) {
             return Err(Errno::EXIST);
@@ -165,16 +168,23 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
-        let (mut attempt, mut marked, mut write, mut detour) = (None, None, None, None);
-        let announce = |change: Change| match change.is_contestable() {
-            true => {
-                marked = claims::marked(call, &change);
-                let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
-                let can_mark = marked.is_some() || claims::can_bin(call) && !needs_no_bin.get();
-                ask_for_lease(&FromWorker::Attempt { number, change, can_mark })
+        let (mut attempt, mut marked, mut write, mut way) = (None, None, None, None);
+        let announce = |change: Change| {
+            if let Change::Read(name) = &change {
+                inputs::before_opening(name);
+                looks::note_unlogged();
             }
-            false if change.is_write() => write.insert(writes::Write::of(call, &change)).announce(change),
-            false => announce(change),
+            let flags = change.is_contestable().then(|| claims::flags_for_warden(call, &change)).flatten();
+            way = flags.is_none().then(|| detours::way_for(&change)).flatten();
+            match change.is_contestable() {
+                true => {
+                    marked = claims::marked(call, &change);
+                    let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
+                    ask_for_lease(&FromWorker::Attempt { number, change, can_mark: marked.is_some(), flags })
+                }
+                false if change.is_write() => write.insert(writes::Write::of(call, &change)).announce(change),
+                false => announce(change),
+            }
         };
         match runtime::privately(|| changes().map(announce).last()) {
             None => return make_plainly(call),
@@ -185,23 +195,12 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
-            Some(Verdict::IsToBeBinned(name)) => {
-                let remove = || remove_with_trace(attempt, name, |name| claims::bin(call, name));
-                return runtime::privately(remove).inspect_err(|_| needs_no_bin.set(true));
-            }
-            Some(Verdict::HasDetour(way, Some(link))) => {
-                let remove =
-                    move || remove_with_trace(attempt, link, |link| pass_turnstile(call, &way, link));
-                return runtime::privately(remove).inspect_err(|&it| needs_no_bin.set(it != Errno::NOTEMPTY));
-            }
-            Some(Verdict::HasDetour(way, None)) => detour = Some(way),
+            Some(Verdict::HasEnded(result)) => return result,
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let mut result = match detour {
-            Some(way) => detours::make_anyhow(call, way),
-            None => make_in_two_steps(call).unwrap_or_else(|| make_plainly(call)),
-        };
+        let mut result = make_in_two_steps(call, way.as_ref())
+            .unwrap_or_else(|| detours::make(call, way.as_ref(), make_plainly));
         if let Some(write) = write {
             result = runtime::privately(|| write.conclude(result));
         }
@@ -217,31 +216,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         result
     };
-    // Only the call itself can give its error.
-    let make = || make().or_else(|error| if needs_no_bin.get() { make() } else { Err(error) });
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
-}
-
-/// The link tells only that the call was begun. So it is not begun if a rival has come first.
-fn pass_turnstile(call: SystemCall, way: &[u8], link: &[u8]) -> Result<usize, Errno> {
-    takes_nothing(call).map_or(Ok(()), Err)?;
-    detours::make(call, way).inspect_err(|_| claims::reset_turnstile(link))
-}
-
-/// Runs `remove`, which leaves a trace under this name in a bin. That stays until the log has the outcome.
-fn remove_with_trace(
-    attempt: Option<u64>,
-    name: Vec<u8>,
-    remove: impl FnOnce(&[u8]) -> Result<usize, Errno>,
-) -> Result<usize, Errno> {
-    let attempt = attempt.expect("it has been announced");
-    hold_lease();
-    remove(&name).inspect_err(|_| _ = ask_for_lease(&FromWorker::Refused(attempt)))?;
-    notify(&FromWorker::Kept(attempt));
-    // The warden answers this once it has logged the outcome.
-    ask_for_lease(&FromWorker::Renew);
-    claims::unlink_binned(name);
-    Ok(0)
 }
 
 /// Tells the warden whether another program may have come before an attempt, or may do what this one must not.
@@ -269,7 +244,7 @@ fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
 
 /// Makes a call that cuts a file which it finds by name. Finding it can wait for long, as for a file server, and the
 /// kernel would take that up again after a freeze. So the lease is checked once more when the file is open.
-fn make_in_two_steps(call: SystemCall) -> Emulated {
+fn make_in_two_steps(call: SystemCall, way: Option<&detours::Way>) -> Emulated {
     let [first, second, third, fourth, ..] = call.arguments;
     let (directory, path, flags, mode, length) = match call.number {
         SYS_open => (AT_FDCWD as usize, first, second as c_int, third, 0),
@@ -289,7 +264,7 @@ fn make_in_two_steps(call: SystemCall) -> Emulated {
     }
     // SAFETY: the path is the program's own, and the other arguments are numbers.
     let open = unsafe { SystemCall::new(SYS_openat, [directory, path, (flags & !O_TRUNC) as usize, mode]) };
-    Some(open.make_raw().and_then(|number| {
+    Some(detours::make(open, way, SystemCall::make_raw).and_then(|number| {
         // SAFETY: it has just been opened, and nothing else knows of it.
         let file = unsafe { OwnedFd::from_raw_fd(number as RawFd) };
         hold_lease();

@@ -1,5 +1,5 @@
-//! Ranks have one offset in a file that their machine's command was given. One that has moved has had to open that file for itself.
-//! That does no harm unless two of them go on from where the offset was, so the warden hears of each that does.
+//! A worker shares its offset in an inherited file with the script that started it. One that has moved to another command's machine has
+//! had to open that file for itself, so the warden hears before it uses that offset.
 
 use super::changes::moved_by;
 use super::line::tell_warden;
@@ -22,17 +22,21 @@ fn may_touch(call: SystemCall) -> bool {
 }
 
 fn may_part(call: SystemCall) -> bool {
-    inherited::HAS_PARTED.get() && !runtime::inside() && moved_by(call).next().is_some()
+    let only_asks = call.number == libc::SYS_lseek
+        && (call.arguments[1], call.arguments[2] as libc::c_int) == (0, libc::SEEK_CUR);
+    inherited::HAS_PARTED.get()
+        && (!runtime::inside() || is_deputy())
+        && !only_asks
+        && moved_by(call).next().is_some()
 }
 
 pub(super) fn before(call: SystemCall) {
     if may_touch(call) {
         runtime::privately(|| moved_by(call).for_each(untouched::note_use));
     }
-    let is_absolute = call.number == libc::SYS_lseek && call.arguments[2] as libc::c_int != libc::SEEK_CUR;
     for file in may_part(call).then(|| moved_by(call)).into_iter().flatten() {
         runtime::privately(|| {
-            if let Some((command, number)) = inherited::take_parted(file).filter(|_| !is_absolute) {
+            if let Some((command, number)) = inherited::take_parted(file) {
                 tell_warden(&FromWorker::Parted(command, number));
             }
         });

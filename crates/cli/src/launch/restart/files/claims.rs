@@ -3,15 +3,31 @@
 //! Why it is safe. The worker makes it with [`CLAIM_MARK`], and takes that off only once every member has its [`Record::Won`].
 //! So without that record, a thing that lacks the mark is another program's.
 //!
-//! Likewise what the worker renames has its new name until then. So without that record, another program has taken a thing that has neither
-//! name. A removal goes through a [turnstile](super::turnstiles), or where there is none, renames its file into a [bin](super::stash) first.
+//! A removal or a rename without an outcome needs a [`Proof`]. With none, the job stops before it changes anything.
 
-use super::{birth_of, caches, look, turnstiles};
-use lockclock_protocol::restart::{Attempt, Peer, Place, Record, UndoLog, Was};
+use super::names::is_local;
+use super::silence::Wardens;
+use super::survey::Duty;
+use super::takings::{self, Receipt};
+use super::{TRUST_VARIABLE, look};
+use lockclock_protocol::restart::{Attempt, Peer, Place, Record, Taking, UndoLog, Was};
 use lockclock_sys::warden::{CLAIM_MARK, Change};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+/// Why a removal or a rename whose outcome the log lacks cannot make going back do harm.
+#[derive(PartialEq)]
+enum Proof {
+    /// The warden that was to make it is a member, and has said if it has not.
+    Reported,
+    /// Its receipt says that it has been made.
+    Made,
+    /// Its receipt says that it has not, and it cannot be any more.
+    Unmade,
+    /// The name has not been taken away, and the call cannot come after the files are back.
+    Harmless,
+}
 
 /// The name that a call makes only if that is free. One with a slash or a dot at its end may fail in other ways.
 pub fn name_claimed_by(pid: u32, change: &Change) -> Option<PathBuf> {
@@ -33,64 +49,73 @@ pub fn loses_setgid(path: &Path) -> bool {
     parent.is_some_and(|it| it.mode() & libc::S_ISGID != 0 && !geteuid().is_root() && !is_member(it.gid()))
 }
 
-/// The attempts whose outcome the log lacks, and that another program has forestalled.
+/// The attempts whose outcome the log lacks, and that are proved to have changed nothing.
 pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {
-    let removed = removed_by_others(log).filter(|it| it.2).map(|it| it.0).collect();
-    [made_by_others(log, me, members), taken_by_others(log, me), removed].concat()
+    let wardens = Wardens::of(log, me, members);
+    let unmade = undecided(log).into_iter().filter(|it| prove(it.1, &wardens) == Some(Proof::Unmade));
+    unmade.map(|it| it.0).chain(made_by_others(log, me, members)).collect()
 }
 
-/// Fails if it cannot be told who has removed a name.
-pub fn check_removals(log: &UndoLog) -> Result<(), String> {
-    removed_by_others(log).find(|it| !it.2).map_or(Ok(()), |(_, path, _)| {
-        Err(format!(
-            "a machine went down as the job was removing {}, which another program may have removed instead; if none has, set {}=1",
-            path.display(),
-            super::TRUST_VARIABLE
-        ))
-    })
-}
-
-/// Each with its name, and whether that is certain.
-fn removed_by_others(log: &UndoLog) -> impl Iterator<Item = (Attempt, &Path, bool)> {
-    let mut doubtful = BTreeMap::new();
+/// Fails if it cannot be told who has taken one of a duty's names away, or if a silent machine may yet do so.
+pub fn check(duty: &Duty, log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), String> {
+    let (wardens, paths) = (Wardens::of(log, me, members), BTreeSet::from_iter(duty.paths()));
+    let own = undecided(log).into_values().filter(|it| paths.contains(it.place.path()));
+    if let Some(taking) = own.into_iter().find(|it| prove(it, &wardens).is_none()) {
+        return Err(format!(
+            "a machine was lost as the job was removing or renaming {}, and it cannot be told whether that call or another program's \
+             has taken it, or may yet; the files are left as they are. If no other has, and that machine is down, set {TRUST_VARIABLE}=1",
+            taking.place.path().display()
+        ));
+    }
     for record in log.outstanding() {
-        match record {
-            Record::Removing { attempt, place, turnstile, kernel } => {
-                _ = doubtful.insert(*attempt, (place.path(), Path::new(turnstile), *kernel))
-            }
-            Record::Won(attempt) | Record::Withdrawn(attempt) => _ = doubtful.remove(attempt),
-            Record::Undoing => doubtful.clear(),
-            _ => {}
+        if let Record::Bin(bin, boot) = record
+            && wardens.is_silent(|it| it.boot == *boot)
+            && !is_local(bin.as_ref())
+            && takings::has_begun(bin.as_ref())
+        {
+            return Err(format!(
+                "a machine has fallen silent as the job was removing or renaming a file, and may yet make that call; the files are left \
+                 as they are. If that machine is down, set {TRUST_VARIABLE}=1"
+            ));
         }
     }
-    doubtful
-        .retain(|_, (path, turnstile, _)| matches!(look(path), Ok(None)) && turnstiles::is_unused(turnstile));
-    doubtful.into_iter().map(|(attempt, (path, _, kernel))| (attempt, path, kernel == *turnstiles::KERNEL))
+    Ok(())
 }
 
-fn taken_by_others(log: &UndoLog, me: Peer) -> Vec<Attempt> {
-    let mut doubtful = BTreeMap::new();
+fn undecided(log: &UndoLog) -> BTreeMap<Attempt, &Taking> {
+    let mut all = BTreeMap::new();
     for record in log.outstanding() {
         match record {
-            Record::Taking { attempt, place, birth, to, .. } => {
-                _ = doubtful.insert(*attempt, (place, birth, to))
-            }
-            Record::Won(attempt) | Record::Withdrawn(attempt) => _ = doubtful.remove(attempt),
-            // Another of the job's threads has found it under its new name.
-            Record::Vacated { place, .. } => doubtful.retain(|_, (.., to)| **to != place.path),
+            Record::Taking(attempt, taking) => _ = all.insert(*attempt, &**taking),
             // They have been judged, and the evidence may be gone.
-            Record::Undoing => doubtful.clear(),
+            Record::Undoing => all.clear(),
             _ => {}
         }
     }
-    doubtful.retain(|_, &mut (place, birth, to)| {
-        let lacks_it = |path| look(path).is_ok_and(|it| it.is_none_or(|now| !birth.may_be(birth_of(&now))));
-        caches::renew([place.path(), to.as_ref()]);
-        place.disks.is_none_or(|disks| disks == me.disks)
-            && matches!(look(place.path()), Ok(None))
-            && lacks_it(Path::new(to))
-    });
-    doubtful.into_keys().collect()
+    // A withdrawal may also stand before it, in the place of the attempt's other records.
+    for record in log.outstanding() {
+        if let Record::Won(attempt) | Record::Withdrawn(attempt) = record {
+            all.remove(attempt);
+        }
+    }
+    all
+}
+
+fn prove(Taking { place, warden, is_wardens, receipt }: &Taking, wardens: &Wardens) -> Option<Proof> {
+    if *is_wardens && wardens.is_member(*warden) {
+        return Some(Proof::Reported);
+    }
+    let (is_local, is_silent) = (is_local(place.path()), wardens.is_silent(|it| it.boot == *warden));
+    // A power cut may have kept the call, and lost its receipt.
+    let is_whole = !is_local || wardens.has_this_kernel(*warden);
+    let receipt = receipt.as_ref().and_then(|it| takings::close(it.as_ref()).ok());
+    let is_fenced = !is_silent || is_local && receipt.is_some();
+    match receipt {
+        Some(Receipt::Made) => Some(Proof::Made),
+        Some(Receipt::Closed) if is_whole => Some(Proof::Unmade),
+        Some(Receipt::Missing) if is_whole && !is_silent => Some(Proof::Unmade),
+        _ => (is_fenced && matches!(look(place.path()), Ok(Some(_)))).then_some(Proof::Harmless),
+    }
 }
 
 fn made_by_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt> {

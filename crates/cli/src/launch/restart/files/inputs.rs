@@ -3,10 +3,10 @@
 //! Why it is safe. A file passes only if it is known to hold the same bytes, by being untouched or by a hash of all of it, or
 //! if the job has changed it, or it is a child's [product](super::children). What a child changes later is not undone, so that
 //! is no excuse. It is compared where it was read, and where its reader is to run. Each link on the way to it is judged on its
-//! own too. Samples pass only another machine's copy of a file that was never hashed whole, or one that keeps growing.
+//! own too. Samples can only refuse: whatever passes has a [`Proof`].
 
 use super::own::Own;
-use super::versions::{begins_with, is_untouched, recognise, version_of};
+use super::versions::{Start, begins_with, goes_on_with, is_untouched, recognise, stamp_of, version_of};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Peer, Reading, Record, UndoLog, Version};
 use lockclock_sys::warden::is_installed;
@@ -19,25 +19,47 @@ use std::path::{Path, PathBuf};
 /// Programs make again what is missing or stale in such folders, so each machine's may differ.
 const CACHES: [&str; 2] = ["__pycache__", ".cache"];
 
-/// What has become of an input.
-#[derive(PartialEq)]
-enum State {
-    AsRead,
+/// Why an input may be read again.
+enum Proof {
+    Untouched,
+    /// All that the job can have read has its old hash.
+    Hashed,
+    /// The job has changed it or the way to it, and going back undoes or repeats that.
+    Own,
+    /// Each machine has its own, which was already as it is when the job read another's. No native run has both.
+    MachinesOwn,
+}
+
+/// Why it may not.
+enum Fault {
     Changed,
     /// It has been touched or replaced, has the same samples, and had not been hashed whole.
-    Doubtful,
+    Unhashed,
+    Unreadable(io::Error),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Unreadable(error)
+    }
+}
+
+/// Whether each machine may have its own version of this.
+pub(super) fn is_machines_own(path: &Path) -> bool {
+    is_installed(path) || is_in_cache(path)
+}
+
+fn is_in_cache(path: &Path) -> bool {
+    path.iter().any(|part| CACHES.iter().any(|it| part == *it))
 }
 
 fn is_cached(reading: &Reading) -> bool {
-    Path::new(&reading.target)
-        .iter()
-        .chain(reading.place.path())
-        .any(|part| CACHES.iter().any(|it| part == *it))
+    is_in_cache(reading.target.as_ref()) || is_in_cache(reading.place.path())
 }
 
 /// Whether each machine may have its own version.
 fn may_differ(reading: &Reading) -> bool {
-    is_cached(reading) || is_installed(reading.target.as_ref()) || is_installed(reading.place.path())
+    is_machines_own(reading.target.as_ref()) || is_machines_own(reading.place.path())
 }
 
 /// The children's products that differ from what the job first read, as they are now. None may be read before it has been made again.
@@ -54,8 +76,17 @@ pub fn to_be_remade(log: &UndoLog) -> BTreeMap<PathBuf, Version> {
     first.into_iter().filter_map(changed).collect()
 }
 
+/// How far each file has been hashed. One that grows has many readings.
+type Starts = BTreeMap<PathBuf, Start>;
+
 /// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was read from other disks.
-fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::Result<State> {
+fn judge(
+    own: &Own,
+    reading: &Reading,
+    is_here: bool,
+    is_followed: bool,
+    starts: &mut Starts,
+) -> Result<Proof, Fault> {
     let has_name = |path: &Path| own.has_name(path);
     let is_kept = |(link, text): &(OsString, OsString)| {
         fs::read_link(link).is_ok_and(|now| now == *text) || has_name(link.as_ref())
@@ -65,37 +96,38 @@ fn judge(own: &Own, reading: &Reading, is_here: bool, is_followed: bool) -> io::
     let is_own_way = !is_here && reading.links.iter().any(|it| has_name(it.0.as_ref()));
     let is_rerouted = !reading.links.iter().all(is_kept) || !is_here && !is_own_way;
     let path = if is_rerouted { reading.place.path() } else { target };
-    if !is_here && may_differ(reading)
-        || !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it))
-    {
-        return Ok(State::AsRead);
+    if !is_here && may_differ(reading) {
+        return Ok(Proof::MachinesOwn);
+    } else if !is_rerouted && target.ancestors().any(|it| it.is_symlink() && has_name(it)) {
+        return Ok(Proof::Own);
     }
     let status = match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             let is_own = path.ancestors().any(|it| own.has_logged(it));
-            return Ok(if is_own || is_own_way { State::AsRead } else { State::Changed });
+            return if is_own || is_own_way { Ok(Proof::Own) } else { Err(Fault::Changed) };
         }
         status => status?,
     };
     let is_same_name = path.canonicalize()? == target;
     if is_untouched(&status, then) {
         recognise(&status, then);
-        return Ok(State::AsRead);
-    } else if !status.is_file() || (is_same_name || !is_here) && own.has_linked(&status) {
-        return Ok(State::AsRead);
-    } else if status.len() < then.length || status.len() > then.length && !is_followed {
-        return Ok(State::Changed);
+        return Ok(Proof::Untouched);
+    } else if !status.is_file() && path.ancestors().any(has_name)
+        || (is_same_name || !is_here) && own.has_linked(&status)
+    {
+        return Ok(Proof::Own);
+    } else if !status.is_file() || status.len() < then.length || status.len() > then.length && !is_followed {
+        return Err(Fault::Changed);
     }
-    Ok(match begins_with(path, then)? {
+    match goes_on_with(path, then, starts.entry(path.into()).or_default())? {
         Some(true) => {
             recognise(&status, then);
-            State::AsRead
+            Ok(Proof::Hashed)
         }
-        Some(false) => State::Changed,
-        // Each machine's copy has a time of its own, and of what keeps growing only the first reading is hashed whole.
-        None if !is_here || status.len() > then.length => State::AsRead,
-        None => State::Doubtful,
-    })
+        Some(false) => Err(Fault::Changed),
+        None if !is_here && stamp_of(&status).1 < reading.seen.time => Ok(Proof::MachinesOwn),
+        None => Err(Fault::Unhashed),
+    }
 }
 
 /// Whether a child that runs again will make that input again, or has only renewed a cache.
@@ -123,7 +155,7 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
     let last = BTreeMap::from_iter(readings.iter().map(|it| (&it.place, &it.version)));
     let key = |it: &Reading| (it.target.clone(), it.version.length, it.version.modified, it.version.samples);
     let wholes = BTreeMap::from_iter(readings.iter().filter_map(|it| Some((key(it), it.version.whole?))));
-    let mut judged = BTreeSet::new();
+    let (mut judged, mut starts) = (BTreeSet::new(), Starts::new());
     for reading in readings {
         let Reading { place, target, version, reader, .. } = reading;
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
@@ -135,14 +167,18 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
             continue;
         }
         let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };
-        // After an error, the program has closed a directory on the way, or will itself fail to read it.
-        let what = match judge(&own, &reading, is_here, !last[place].is_like(version)) {
-            Ok(State::AsRead) | Err(_) => continue,
-            Ok(State::Changed) if !is_here => "has changed since the program read it, or is missing or different on the machine that \
+        let Err(fault) = judge(&own, &reading, is_here, !last[place].is_like(version), &mut starts) else {
+            continue;
+        };
+        let what = match fault {
+            // Going back gives the old mode to a folder on the way that the program has closed.
+            Fault::Unreadable(_) if [place.path(), target.as_ref()].iter().any(|it| it.ancestors().any(|it| own.has_logged(it))) => continue,
+            Fault::Unreadable(error) => format!("cannot be compared with what the program has read ({error}); the files are left as they are"),
+            Fault::Changed if !is_here => "has changed since the program read it, or is missing or different on the machine that \
                  would read it again; every machine needs the same file".into(),
-            Ok(State::Changed) => "has changed since the program read it, and would be read again; the files are left as they are".into(),
-            Ok(State::Doubtful) => format!(
-                "has been touched or replaced since the program read it, and was too large to be compared; the files are left as \
+            Fault::Changed => "has changed since the program read it, and would be read again; the files are left as they are".into(),
+            Fault::Unhashed => format!(
+                "has been touched, lengthened or replaced since the program read it, and was too large to be compared; the files are left as \
                  they are. If its bytes never change, set {}=1",
                 super::TRUST_VARIABLE
             ),
@@ -197,7 +233,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [path, copy] = ["model", "copy"].map(|name| folder.path().canonicalize().unwrap().join(name));
         [&path, &copy].into_iter().for_each(|path| fs::write(path, vec![1; 1 << 20]).unwrap());
-        let version = super::super::versions::hash_more(&path, &version_of(&path).unwrap()).unwrap();
+        let version = super::super::versions::version_for_reader(&path, |_| true).unwrap().0;
         fs::rename(copy, &path).unwrap();
         assert_eq!(check(vec![read(&path, version)]), Ok(()));
         assert!(version.whole.is_some() && version_of(&path).unwrap().whole == version.whole);

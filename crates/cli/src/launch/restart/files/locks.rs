@@ -1,11 +1,10 @@
 //! The locks that the job has on files. A machine that is lost may keep its own, and the program would take them for a rival's.
 //!
 //! Why it is safe. A lock is in the log before it is tried, and is struck off only when the call is over and the kernel no longer
-//! lists it. So the log has all that a lost machine may hold, and the job goes on only when those are free. A call that waits for
-//! its lock is not logged, since it waits for the lost machine by itself.
+//! lists it. So the log has all that a lost machine may hold by a try, and the job goes on only when those are free.
 //!
-//! The exception is a lock that has been refused. A program may try that again and again, to see whether a rival still runs, and must
-//! not be taken for its holder. So it is logged only just after it has been had.
+//! Going back does not wait for a lock that the job has only waited for itself, or only shared, since other programs may have that for as
+//! long as they run. If such a file is locked then, it is [in doubt](in_doubt), and a try that is refused there stops the job.
 //!
 //! The locks that workers have at a checkpoint are logged too, however they were taken, since their copies need them again.
 
@@ -20,14 +19,12 @@ use std::os::fd::{AsFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-/// The most refusals that are remembered. At that number all are forgotten.
-const MAX_REFUSED: usize = 10_000;
-
 /// Those of one machine that are in the log.
 #[derive(Default)]
 pub struct Locks {
     logged: BTreeSet<Lock>,
-    refused: BTreeSet<Lock>,
+    /// Those that have been waited for, with their descriptors.
+    awaited: BTreeMap<Lock, RawFd>,
     /// The calls that are not known to be over.
     calls: BTreeMap<Attempt, Lock>,
 }
@@ -44,31 +41,37 @@ impl Locks {
         // A call on what is not open is about to fail.
         let lock = describe(holder, file, how)?;
         self.calls.insert(call, lock.clone());
-        if self.refused.contains(&lock) { None } else { self.log(lock) }
+        self.logged.insert(lock.clone()).then_some(Record::Locked(lock))
     }
 
-    fn log(&mut self, lock: Lock) -> Option<Record> {
-        self.logged.insert(lock.clone()).then_some(Record::Locked(lock))
+    /// The same before it waits for one.
+    pub fn prepare_wait(&mut self, holder: (u64, u32), file: RawFd) -> Option<Record> {
+        let lock = describe(holder, file, FileLock { bytes: None, is_exclusive: true, is_posix: false })?;
+        self.awaited.insert(lock.clone(), file).is_none().then_some(Record::Awaited(lock))
+    }
+
+    /// Those of the next interval, and their records. A worker may still be waiting where it has the file open.
+    pub fn next(&self) -> (Self, Vec<Record>) {
+        let mut next = Self::default();
+        let is_open = |(lock, file): &(&Lock, &RawFd)| {
+            fs::metadata(format!("/proc/{}/fd/{file}", lock.holder.1)).is_ok_and(|it| it.ino() == lock.inode)
+        };
+        let records = self
+            .awaited
+            .iter()
+            .filter(is_open)
+            .filter_map(|(lock, &file)| next.prepare_wait(lock.holder, file));
+        let records = records.collect();
+        (next, records)
     }
 
     pub fn is_empty(&self) -> bool {
         self.logged.is_empty()
     }
 
-    /// The record that a call needs which has succeeded, if it was one for a lock.
-    pub fn note_granted(&mut self, call: Attempt) -> Option<Record> {
-        let lock = self.calls.remove(&call)?;
-        self.refused.remove(&lock);
-        self.log(lock)
-    }
-
-    /// Those that one needs which has not.
-    pub fn note_refused(&mut self, call: Attempt) -> Vec<Record> {
-        let Some(lock) = self.calls.remove(&call) else { return Vec::new() };
-        if self.refused.len() >= MAX_REFUSED {
-            self.refused.clear();
-        }
-        if self.refused.insert(lock) { self.strike_off() } else { Vec::new() }
+    /// To be told that a call is over. Gives its lock, if it was one for a lock.
+    pub fn note_end(&mut self, call: Attempt) -> Option<Lock> {
+        self.calls.remove(&call)
     }
 
     /// The records of those that have been given up, or were never had.
@@ -126,6 +129,34 @@ pub fn in_the_way<'a>(
         |lock: &&Lock| *members.iter().find(|it| it.disks == lock.holder.0).unwrap_or(&members[0]) == me;
     let needed = log.held_at(checkpoint).filter(is_mine).map(Obstacle::Needed);
     left_behind(log, me, members).into_iter().map(Obstacle::LeftBehind).chain(needed).collect()
+}
+
+/// The records of the files on which a lost machine may have a lock that going back has not waited for, and that are locked.
+pub fn in_doubt(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Record> {
+    let awaited =
+        log.records().filter_map(|it| if let Record::Awaited(lock) = it { Some(lock) } else { None });
+    let mut shared = BTreeSet::new();
+    for record in log.records() {
+        match record {
+            Record::Locked(lock) | Record::Held(lock) if !lock.is_exclusive => _ = shared.insert(lock),
+            Record::Unlocked(lock) => _ = shared.remove(lock),
+            _ => {}
+        }
+    }
+    let is_locked = |lock: &Lock| match members.iter().find(|it| it.disks == lock.holder.0) {
+        Some(&neighbour) => {
+            neighbour == me && Held::by(lock.holder).0.iter().any(|it| it.1.inode == lock.inode)
+        }
+        None => {
+            members[0] == me
+                && [None, Some([0, u64::MAX])]
+                    .into_iter()
+                    .any(|bytes| is_refused(&Lock { bytes, ..lock.clone() }, true))
+        }
+    };
+    let paths =
+        BTreeSet::from_iter(awaited.chain(shared).filter(|it| is_locked(it)).map(|it| it.path.clone()));
+    paths.into_iter().map(Record::MayBeKept).collect()
 }
 
 /// A lock that going back may have to wait for.
@@ -244,7 +275,7 @@ mod tests {
         log.add(CheckpointId::default(), record.into_iter().collect());
         assert!(locks.strike_off().is_empty());
         lock_bytes(own.as_file(), libc::F_WRLCK, 10);
-        assert!(locks.note_granted(CALL).is_none());
+        assert!(locks.note_end(CALL).is_some());
         assert!(locks.strike_off().is_empty() && awaits_any(&log, 0) && awaits_any(&log, 1));
         lock_bytes(own.as_file(), libc::F_UNLCK, 10);
         assert!(!awaits_any(&log, 0) && !awaits_any(&log, 1));
@@ -254,7 +285,7 @@ mod tests {
     }
 
     #[test]
-    fn a_rivals_lock_that_is_tried_again_and_again_is_not_waited_for() {
+    fn a_rivals_lock_is_waited_for_only_while_a_try_has_no_outcome() {
         let (rival, mut locks, mut log) =
             (tempfile::NamedTempFile::new().unwrap(), Locks::default(), UndoLog::default());
         lock_bytes(rival.as_file(), libc::F_WRLCK, 0);
@@ -263,11 +294,12 @@ mod tests {
         let (holder, how) =
             ((0, child.id()), FileLock { bytes: Some([0, 9]), is_exclusive: true, is_posix: false });
         log.add(CheckpointId::default(), locks.prepare(CALL, holder, 0, how).into_iter().collect());
-        log.add(CheckpointId::default(), locks.note_refused(CALL));
+        assert!(awaits_any(&log, 1), "it may have been won");
+        locks.note_end(CALL);
+        log.add(CheckpointId::default(), locks.strike_off());
         let again = locks.prepare(CALL, holder, 0, how);
         child.kill().and_then(|()| child.wait()).unwrap();
-        assert!(log.records().count() == 2 && again.is_none() && !awaits_any(&log, 1));
-        assert!(locks.note_granted(CALL).is_some());
+        assert!(log.records().count() == 2 && again.is_some() && !awaits_any(&log, 1));
     }
 
     #[test]
@@ -278,6 +310,8 @@ mod tests {
         log.add(CheckpointId::default(), record.into_iter().collect());
         flock(&own, FlockOperation::LockShared).unwrap();
         assert!(awaits_any(&log, 0) && !awaits_any(&log, 1));
+        let me = Peer { machine: 1, boot: 0, disks: 1 };
+        assert!(matches!(in_doubt(&log, me, &[me])[..], [Record::MayBeKept(_)]));
         let place = Place { disks: None, path: own.path().canonicalize().unwrap().into() };
         log.add(CheckpointId::default(), vec![Record::Name(place, Was::Nothing)]);
         assert!(!awaits_any(&log, 0), "the job has made that file");

@@ -3,8 +3,8 @@
 //! A variable counts if the program has asked `getenv` for it. But an interpreter copies them all, so one also counts if the program or
 //! one of its scripts has its name anywhere. None does that describes the session or the machine.
 //!
-//! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it lies
-//! in the working directory, is older than the job and stays as it is for as long as that runs. And it may grow.
+//! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it
+//! is the user's, is older than the job and stays as it is for as long as that runs. And it may grow.
 
 use super::links::links_of;
 use super::own::Own;
@@ -171,11 +171,11 @@ fn is_named(path: &Path, premises: &Premises, now: &Targets) -> bool {
     is_own_module(path) || premises.targets.values().any(|it| it == path) || now.values().any(|it| it == path)
 }
 
-/// Whether it is in the working directory, and not among what tools keep there for themselves.
+/// Whether it is neither installed nor among what tools keep for themselves. The working directory may lie in a hidden one.
 fn is_among_users_files(path: &Path) -> bool {
     let is_tools = |part: &std::ffi::OsStr| part.as_bytes().starts_with(b".") || part == "__pycache__";
-    let rest = FIRST_DIRECTORY.as_ref().and_then(|it| path.strip_prefix(it).ok());
-    rest.is_some_and(|it| !it.iter().any(is_tools)) && !is_pythons(path) && !is_installed(path)
+    let rest = FIRST_DIRECTORY.iter().flat_map(|it| it.ancestors()).find_map(|it| path.strip_prefix(it).ok());
+    !rest.unwrap_or(path).iter().any(is_tools) && !is_pythons(path) && !is_installed(path)
 }
 
 /// Python reads `__pycache__/NAME.TAG.pyc` in place of `NAME.py`.

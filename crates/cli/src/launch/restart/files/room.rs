@@ -13,7 +13,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 /// The unit of [`MetadataExt::blocks`].
-const BLOCK_BYTES: u64 = 512;
+pub const BLOCK_BYTES: u64 = 512;
 
 /// What going back does to one file system.
 struct Balance<'a> {
@@ -24,7 +24,7 @@ struct Balance<'a> {
 }
 
 /// Whether a file of so many bytes can be made there. Only trying tells of a quota.
-fn has_room(directory: &Path, bytes: u64) -> io::Result<bool> {
+pub fn has_room(directory: &Path, bytes: u64) -> io::Result<bool> {
     let disk = statvfs(directory)?;
     let blocks = if rustix::process::geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
     if disk.f_blocks > 0 && blocks.saturating_mul(disk.f_frsize) < bytes {

@@ -7,8 +7,12 @@
 //! Any worker may look for the one that has the lock, and no machine knows of another's locks. So each keeps all its looks. In one step
 //! of a checkpoint the log is told when the sections began, and in the next each machine logs its later looks and forgets the others.
 //!
-//! A name that comes or goes before the job has given up or lost those locks is no rival's work, and is logged as [`Record::Unguarded`].
+//! Every look counts, be it a poll. If some had to be left out, the job does not go back. They are compared before any file is put back,
+//! and again once the job has its locks.
+//!
+//! A name that changes before the job has given up or lost those locks is no rival's work, and is logged as [`Record::Unguarded`].
 
+use super::inputs::is_machines_own;
 use super::looks::{answer_of, is_alike, list, question_of, without_links};
 use super::names::place_of;
 use super::own::Own;
@@ -18,6 +22,7 @@ use lockclock_protocol::restart::{
     Answer, CheckpointId, Heritage, Lock, Peer, Question, Record, Seen, UndoLog,
 };
 use lockclock_sys::warden::{Inquiry, Measure};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
@@ -26,9 +31,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-/// The most looks that one machine keeps until a checkpoint, and beyond it. Later ones are left out.
+/// The most looks that one machine keeps until a checkpoint, and beyond it. A section that has more cannot be gone back into.
 const MAX_LOOKS: usize = 400_000;
-const MAX_GUARDED: usize = 10_000;
+const MAX_GUARDED: usize = 100_000;
 /// How the names begin that going back, and a file server's client, make for themselves.
 const HELPERS: [&str; 3] = [".lockclock-", ".nfs", ".fuse_hidden"];
 
@@ -40,14 +45,16 @@ pub struct Sections {
     looks: BTreeMap<(PathBuf, Question, WorkerId), LastLook>,
     /// The locks of each worker that was in a section as the interval began, unless any of those has been asked for again.
     open: Vec<Vec<Lock>>,
+    /// How many the whole job had, once that is known.
+    all_open: Option<usize>,
     unguarded: BTreeSet<PathBuf>,
+    /// When the last look was made that had to be left out.
+    left_out: Option<SystemTime>,
 }
 
 struct LastLook {
     time: SystemTime,
     answer: Answer,
-    /// The time of the last look that a poll has repeated.
-    polled_at: Option<SystemTime>,
 }
 
 /// What cannot be looked at has none, and proves nothing.
@@ -88,8 +95,8 @@ fn guards_others(pid: u32, file: RawFd, lock: &Lock) -> bool {
 }
 
 impl Sections {
-    pub fn note_request(&mut self, worker: WorkerId, inode: u64, time: SystemTime) {
-        self.requests.insert((worker, inode), time);
+    pub fn note_request(&mut self, worker: WorkerId, inode: u64, time: Option<SystemTime>) {
+        self.requests.extend(time.map(|time| ((worker, inode), time)));
         if self.open.iter().flatten().any(|it| it.inode == inode) {
             self.open.clear();
         }
@@ -97,7 +104,7 @@ impl Sections {
 
     /// To be called before the [beginnings](Self::beginning) of an interval.
     pub fn forget_open(&mut self) {
-        (self.open, self.unguarded) = Default::default();
+        (self.open, self.all_open, self.unguarded) = Default::default();
     }
 
     pub fn may_be_open(&self) -> bool {
@@ -110,6 +117,7 @@ impl Sections {
             let now = locks::held_by(then[0].holder);
             then.iter().all(|lock| now.iter().any(|it| it.1 == *lock))
         };
+        self.all_open = Some(sections);
         if self.open.len() != sections || !self.open.iter().all(are_held) {
             self.open.clear();
             return Vec::new();
@@ -118,24 +126,39 @@ impl Sections {
         new.map(|it| Record::Unguarded(it.into())).collect()
     }
 
-    pub fn note(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: &Answer, is_polled: bool) {
+    /// Gives the record of a name that has changed while the job still has its locks.
+    pub fn note(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: &Answer) -> Vec<Record> {
         let key = (PathBuf::from(&inquiry.path), question_of(inquiry), worker);
-        let last = self.looks.get(&key);
-        if last.is_some() || self.looks.len() < MAX_LOOKS {
-            let polled_at = last.and_then(|it| if is_polled { Some(it.time) } else { it.polled_at });
-            self.looks.insert(key, LastLook { time: inquiry.time, answer: answer.clone(), polled_at });
+        if self.looks.len() >= MAX_LOOKS && !self.looks.contains_key(&key) {
+            self.left_out = Some(inquiry.time);
+            return Vec::new();
+        }
+        let is_name = key.1 != Question::Entries;
+        let last = self.looks.insert(key, LastLook { time: inquiry.time, answer: answer.clone() });
+        match self.all_open.filter(|_| is_name && self.may_be_open()) {
+            Some(all) if last.is_some_and(|it| !is_alike(&it.answer, answer)) => {
+                self.note_changed(all, vec![inquiry.path.clone().into()])
+            }
+            _ => Vec::new(),
         }
     }
 
     /// Takes over the looks from before the job went back. They count for as long as it has a lock from then.
     pub fn inherit(&mut self, Heritage { undo, manifest }: &Heritage, me: Peer, members: &[Peer]) {
         for record in undo.records_after(manifest.id) {
-            if let Record::Guarded(place, question, answer) = record
-                && members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks)) == Some(&me)
-            {
-                let look =
-                    LastLook { time: SystemTime::UNIX_EPOCH, answer: *answer.clone(), polled_at: None };
-                self.looks.insert((place.path().into(), *question, WorkerId(0)), look);
+            match record {
+                Record::Guarded(place, question, answer)
+                    if members
+                        .iter()
+                        .find(|it| place.disks.is_none_or(|disks| disks == it.disks))
+                        .unwrap_or(&members[0])
+                        == &me =>
+                {
+                    let look = LastLook { time: SystemTime::UNIX_EPOCH, answer: *answer.clone() };
+                    self.looks.insert((place.path().into(), *question, WorkerId(0)), look);
+                }
+                Record::TooManyGuarded => self.left_out = Some(SystemTime::UNIX_EPOCH),
+                _ => {}
             }
         }
     }
@@ -156,16 +179,15 @@ impl Sections {
         Some(Record::Guarding(Seen { disks, time }, time.elapsed().unwrap_or_default()))
     }
 
-    /// The records of the looks `since` the [`earliest`] section began. A lock does not guard what has changed while the job had it, nor
-    /// what the job polls meanwhile, since it waits for that to change.
+    /// The records of the looks `since` the [`earliest`] section began. A lock does not guard what has changed while the job had it.
     pub fn records(&mut self, since: Option<SystemTime>, disks: u64) -> Vec<Record> {
-        let looks = std::mem::take(&mut self.looks).into_iter();
-        let mut looks = Vec::from_iter(looks.filter(|it| since.is_some_and(|since| it.1.time >= since)));
-        looks.sort_by_key(|it| it.1.time);
-        self.looks = looks.into_iter().take(MAX_GUARDED).collect();
-        let polled = self.looks.iter().filter(|it| it.1.polled_at >= since);
-        let mut settled = BTreeSet::from_iter(polled.map(|((path, question, _), _)| (path, *question)));
-        let mut records = Vec::new();
+        let counts = |time: SystemTime| since.is_some_and(|since| time >= since);
+        self.looks.retain(|_, look| counts(look.time));
+        self.left_out = self.left_out.filter(|&it| counts(it));
+        if self.left_out.is_some() || self.looks.len() > MAX_GUARDED {
+            return vec![Record::TooManyGuarded];
+        }
+        let (mut settled, mut records) = (BTreeSet::new(), Vec::new());
         for (&(ref path, question, _), look) in &self.looks {
             if !settled.contains(&(path, question))
                 && let Some(now) = present_answer(path, question)
@@ -197,47 +219,58 @@ pub fn earliest(
     log.records_after(checkpoint).filter_map(beginning).min()
 }
 
-/// How many sections were open at a checkpoint, and the listings that they guard on these disks.
-pub fn listings(log: &UndoLog, checkpoint: CheckpointId, disks: u64) -> (usize, Vec<(PathBuf, Answer)>) {
-    let (mut sections, mut listings) = (0, Vec::new());
+/// What a lock guards: a name, what was asked of it, and the answer.
+pub type Guarded = (PathBuf, Question, Answer);
+
+/// How many sections were open at a checkpoint, and the looks that they guard on these disks.
+pub fn guarded(log: &UndoLog, checkpoint: CheckpointId, disks: u64) -> (usize, Vec<Guarded>) {
+    let (mut sections, mut looks) = (0, Vec::new());
     for record in log.records_after(checkpoint) {
         match record {
             Record::Guarding(..) => sections += 1,
-            Record::Guarded(place, Question::Entries, then) if place.disks.is_none_or(|it| it == disks) => {
-                listings.push((place.path().into(), *then.clone()))
+            Record::Guarded(place, question, then) if place.disks.is_none_or(|it| it == disks) => {
+                looks.push((place.path().into(), *question, *then.clone()))
             }
             _ => {}
         }
     }
-    (sections, listings)
+    (sections, looks)
 }
 
-/// The names that have come or gone in those.
-pub fn changed_in(listings: &[(PathBuf, Answer)]) -> Vec<PathBuf> {
-    listings.iter().flat_map(|(path, then)| changes(path, Question::Entries, then)).collect()
+/// The names that have changed in those.
+pub fn changed_in(looks: &[Guarded]) -> Vec<PathBuf> {
+    looks.iter().flat_map(|(path, question, then)| changes(path, *question, then)).collect()
 }
 
-/// Fails if another program has changed an answer that this member can see. The job's `outputs` change by themselves.
-pub fn check(Heritage { undo, manifest }: &Heritage, me: Peer, outputs: &[PathBuf]) -> Result<(), String> {
-    let polled = undo
-        .records()
-        .filter_map(|it| if let Record::Polled(place, _) = it { Some(place.path()) } else { None });
-    let (own, polled) = (Own::of(undo), BTreeSet::from_iter(polled));
+/// Fails if another program has changed an answer that falls to this member. The job's `outputs` change by themselves.
+///
+/// What a lost machine has found may be on a disk that others share, so the first member compares that too.
+pub fn check(
+    Heritage { undo, manifest }: &Heritage,
+    me: Peer,
+    members: &[Peer],
+    outputs: &[PathBuf],
+) -> Result<(), String> {
     let unguarded = undo
         .records_after(manifest.id)
         .filter_map(|it| if let Record::Unguarded(name) = it { Some(Path::new(name)) } else { None });
-    let unguarded = BTreeSet::from_iter(unguarded);
+    let (own, unguarded) = (LazyCell::new(|| Own::of(undo)), BTreeSet::from_iter(unguarded));
     for record in undo.records_after(manifest.id) {
+        if let Record::TooManyGuarded = record {
+            return Err(format!(
+                "the program has looked at over {MAX_GUARDED} names under a lock, too many to tell whether another has had that and changed \
+                 one; the files are left as they are. If none has, set {}=1",
+                super::TRUST_VARIABLE
+            ));
+        }
         let Record::Guarded(place, question, then) = record else { continue };
         let is_others = |path: &PathBuf| {
             let name =
                 without_links(path, if *question == Question::Target { *question } else { Question::Name });
-            !polled.contains(&**path)
-                && !unguarded.contains(&**path)
-                && !outputs.contains(&name)
-                && !own.has_name(&name)
+            !unguarded.contains(&**path) && !outputs.contains(&name) && !own.has_name(&name)
         };
-        if place.disks.is_none_or(|disks| disks == me.disks)
+        let is_lost = |disks| members.iter().all(|it| it.disks != disks) && !is_machines_own(place.path());
+        if place.disks.is_none_or(|disks| disks == me.disks || me == members[0] && is_lost(disks))
             && let Some(path) = changes(place.path(), *question, then).into_iter().find(is_others)
         {
             return Err(format!(

@@ -49,7 +49,7 @@ fn is_closed(pid: u32) -> bool {
     fs::read_link(format!("/proc/{pid}/root")).is_err() && lives(pid)
 }
 
-fn lives(pid: u32) -> bool {
+pub fn lives(pid: u32) -> bool {
     fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|all| all.flatten().any(|it| has_memory(&it.path())))
 }
 

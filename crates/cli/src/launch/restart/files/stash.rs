@@ -4,10 +4,10 @@
 //! synced if another machine or a power cut could tell, before the records that refer to it are logged. Going back begins only
 //! if all those bytes have their checksums. It is removed once a checkpoint has made its interval void.
 //!
-//! A *bin* is a private directory that is placed and removed in the same way. Calls that take a name away [go through it](super::claims).
+//! A *bin* is a private directory that is placed and removed in the same way. Calls by name [go through it](super::takings).
 
+use super::FIRST_DIRECTORY;
 use super::names::is_local;
-use super::{FIRST_DIRECTORY, turnstiles};
 use lockclock_protocol::restart::{OldBytes, Record};
 use lockclock_sys::warden::STASH_PREFIX;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, unlinkat};
@@ -50,7 +50,6 @@ pub struct Bin {
     path: PathBuf,
     /// How many have been given out.
     names: u64,
-    has_turnstiles: Option<bool>,
 }
 
 impl Bin {
@@ -59,16 +58,9 @@ impl Bin {
         self.path.join(self.names.to_string())
     }
 
-    /// A new one, if they work here.
-    pub fn turnstile(&mut self) -> Option<PathBuf> {
-        let work = *self.has_turnstiles.get_or_insert_with(|| turnstiles::work_in(&self.path));
-        work.then(|| self.free_name()).filter(|it| turnstiles::make(it).is_ok())
-    }
-
-    /// A name for the root that leads through it, or through this turnstile of its.
-    pub fn way(&self, turnstile: Option<&Path>) -> std::ffi::OsString {
-        let start = turnstile.unwrap_or(&self.path);
-        start.join("../".repeat(start.iter().count() - 1)).into()
+    /// A name for the root that leads through it.
+    pub fn way(&self) -> std::ffi::OsString {
+        self.path.join("../".repeat(self.path.iter().count() - 1)).into()
     }
 }
 
@@ -93,7 +85,7 @@ impl Stash {
 
 /// The directories above a file and above the job's `own`. Those come first that the program and its children are least likely to
 /// list, rename or remove.
-fn hiding_places<'a>(original: &'a Path, own: Option<&'a Path>) -> Vec<&'a Path> {
+pub(super) fn hiding_places<'a>(original: &'a Path, own: Option<&'a Path>) -> Vec<&'a Path> {
     let mut all = Vec::from_iter(original.parent().into_iter().chain(own).flat_map(Path::ancestors));
     all.sort_by_key(|it| {
         (is_used(it, original, own), it.parent().is_none(), !original.starts_with(it), it.iter().count())
@@ -168,9 +160,9 @@ impl Stashes {
         })
     }
 
-    /// The bin of this file's device. If it is new, that is added to the `records`. None lies where programs may be looking for tasks.
-    pub fn bin(&mut self, original: &Path, device: u64, records: &mut Vec<Record>) -> Option<&mut Bin> {
-        let own = FIRST_DIRECTORY.as_deref();
+    /// This warden's bin on the device of this name's folder. If it is new, that is added to the `records`. None lies where programs may be looking for tasks.
+    pub fn bin(&mut self, original: &Path, warden: u64, records: &mut Vec<Record>) -> Option<&mut Bin> {
+        let (own, device) = (FIRST_DIRECTORY.as_deref(), original.parent()?.metadata().ok()?.dev());
         let bin = self.bins.entry(device).or_insert_with(|| {
             let unused = hiding_places(original, own).into_iter().filter(|it| !is_used(it, original, own));
             let places = self.data.as_deref().into_iter().chain(unused);
@@ -178,8 +170,8 @@ impl Stashes {
             let make = |path: &PathBuf| fs::DirBuilder::new().mode(0o700).create(path).is_ok();
             let path = places.map(|it| it.join(new_name())).find(make)?;
             self.new.push(path.clone());
-            records.push(Record::Bin(path.clone().into()));
-            Some(Bin { path, names: 0, has_turnstiles: None })
+            records.push(Record::Bin(path.clone().into(), warden));
+            Some(Bin { path, names: 0 })
         });
         bin.as_mut()
     }

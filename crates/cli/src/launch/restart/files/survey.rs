@@ -10,6 +10,7 @@
 
 use super::aliases::Aliases;
 use super::look;
+use super::silence::Wardens;
 use super::uncopied::{self, Uncopied};
 use lockclock_protocol::restart::{Burst, Heritage, Incarnation, Lengths, Peer, Place, Record, Was};
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,8 @@ pub struct Duty {
     pub(super) disks: u64,
     /// The bursts that lost machines may still be in.
     pub(super) in_flight: Vec<Burst>,
+    /// The ids of those whose machines are not known to be dead.
+    pub silent: BTreeSet<u64>,
     /// The private names that all these have in place of the program's.
     pub(super) wings: Aliases,
 }
@@ -107,7 +110,7 @@ fn in_flight(records: &[Record], members: &[Peer]) -> Vec<Burst> {
     let mut bursts = BTreeMap::new();
     for record in records {
         match record {
-            Record::Writing(burst) if !burst.bytes.is_empty() => _ = bursts.insert(burst.id, &**burst),
+            Record::Writing(burst) => _ = bursts.insert(burst.id, &**burst),
             Record::Wrote(end) => _ = bursts.remove(&end.id),
             _ => {}
         }
@@ -238,6 +241,15 @@ impl Survey {
         duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
         duty.uncopied = uncopied::sort_out(&mut duty.records, undo);
         (duty.disks, duty.in_flight) = (self.me.disks, in_flight(&duty.records, &self.members));
+        let wardens = Wardens::of(undo, self.me, &self.members);
+        duty.silent = duty
+            .in_flight
+            .iter()
+            .filter(|it| wardens.is_silent(|peer| it.is_of(peer)))
+            .map(|it| it.id)
+            .collect();
+        // A dead machine's bytes may still be on their way to a server, but no mode or time is.
+        duty.in_flight.retain(|it| !it.bytes.is_empty() || duty.silent.contains(&it.id));
         Ok(duty)
     }
 

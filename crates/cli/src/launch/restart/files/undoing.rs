@@ -5,14 +5,13 @@
 
 use super::aside::Aside;
 use super::children::Children;
-use super::fences::{self, Replacement};
+use super::fences::{self, Replacement, Threat};
 use super::guards::{Guards, Wanted};
 use super::owners::Owners;
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
 use super::{birth_of, foreign, look, make_private_directory, may_pass, stash, traits};
-use crate::terminal::say;
 use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{Access, SeekFrom, seek};
@@ -42,8 +41,6 @@ pub struct Undoing<'a> {
     error: Cell<Option<Errno>>,
     /// Whether any has failed or been cut short.
     is_repeated: Cell<bool>,
-    /// The files of which it has said that they cannot be replaced.
-    unfenced: RefCell<BTreeSet<&'a Path>>,
     /// The new lock files that it has only emptied, since they may guard what waits in a wing.
     lock_files: RefCell<BTreeSet<PathBuf>>,
 }
@@ -62,7 +59,6 @@ impl<'a> Undoing<'a> {
             owners,
             error: Cell::new(None),
             is_repeated: Cell::new(duty.is_begun),
-            unfenced: RefCell::default(),
             lock_files: RefCell::default(),
         }
     }
@@ -201,20 +197,18 @@ impl<'a> Undoing<'a> {
         let Self { duty, users, .. } = self;
         for path in self.files().into_iter().filter(|_| !duty.in_flight.is_empty()) {
             let (Ok(Some(now)), public) = (look(path), duty.wings.public(path)) else { continue };
-            if awaited.has(&public) || !fences::is_exposed(duty, users, path, &now) {
+            let Some(threat) = fences::threat_to(duty, users, path, &now).filter(|_| !awaited.has(&public))
+            else {
                 continue;
-            }
+            };
             put_back(path, &|path| lend(path, Access::READ_OK))?;
             let copy = Replacement::of(duty, users, path, &now);
             // Copying may have outlasted the lease.
             put_back(path, &|_| Ok(()))?;
             if let Err(why) = copy.and_then(|it| it.take_place_of(path))
-                && self.unfenced.borrow_mut().insert(path)
+                && threat == Threat::Silent
             {
-                say(format_args!(
-                    "{} cannot be replaced by a copy ({why}), so a lost machine may still write to it if it wakes",
-                    public.display()
-                ));
+                return Err(Failure::Obstacle(fences::refusal(&public, why)));
             }
         }
         Ok(())

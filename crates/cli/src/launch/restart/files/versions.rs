@@ -1,7 +1,8 @@
 //! Telling what a file holds from what it held before, though it may have been touched or copied again.
 //!
 //! Samples can only show that it differs. That it is the same takes a hash of all of it, which for a large file is worked
-//! out piece by piece while the program runs.
+//! out piece by piece while the program runs. A hash counts for a reading only if the file was untouched until it was complete, or if
+//! the program had yet to use what it read. A file that grows keeps the hash of its earlier pieces, so only its gain is hashed again.
 
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::Version;
@@ -23,24 +24,28 @@ const PIECE_BYTES: u64 = 1 << 20;
 const MAX_KNOWN: usize = 100_000;
 
 type Hash = [u8; 32];
-/// A device, a length and a [`Version::stamp`].
-type Key = (u64, u64, (u64, SystemTime));
+/// So many of a file's first bytes, which are whole pieces, and their hash.
+pub type Start = (u64, Hash);
 
-/// What is known of a file for as long as its [`key`] stays the same.
+/// What is known of a file for as long as its length and its time of change stay the same.
 #[derive(Clone, Copy)]
 struct Known {
+    state: (u64, SystemTime),
     samples: Hash,
-    /// So many of its first bytes have that hash.
-    start: (u64, Hash),
+    start: Start,
+    whole: Option<Hash>,
+    /// If it has been seen to grow: how many of the bytes that it had before were left to be hashed.
+    arrears: Option<u64>,
 }
 
-fn known() -> MutexGuard<'static, BTreeMap<Key, Known>> {
-    static KNOWN: Mutex<BTreeMap<Key, Known>> = Mutex::new(BTreeMap::new());
+/// By device and inode.
+fn known() -> MutexGuard<'static, BTreeMap<(u64, u64), Known>> {
+    static KNOWN: Mutex<BTreeMap<(u64, u64), Known>> = Mutex::new(BTreeMap::new());
     KNOWN.lock().expect("a panic aborts")
 }
 
-fn key(status: &Metadata) -> Key {
-    (status.dev(), status.len(), stamp_of(status))
+fn state_of(status: &Metadata) -> (u64, SystemTime) {
+    (status.len(), stamp_of(status).1)
 }
 
 /// As in [`Version::stamp`].
@@ -75,15 +80,22 @@ fn look_at(path: &Path) -> io::Result<(Metadata, Known)> {
     }
     // Only opening a file on a server is sure to show what another machine has written.
     let status = File::open(path)?.metadata()?;
-    let found = known().get(&key(&status)).copied();
-    if let Some(found) = found {
+    let (state, last) = (state_of(&status), known().get(&(status.dev(), status.ino())).copied());
+    if let Some(found) = last.filter(|it| it.state == state) {
         return Ok((status, found));
     }
-    let found = Known { samples: sample(path, status.len())?, start: Default::default() };
-    // A small file is the likeliest to be written again within one tick of the clock.
-    if status.len() > SMALL_BYTES {
-        remember(&status, found);
-    }
+    // If another byte has changed too, the old pieces' hash can only make the file fail.
+    let grown =
+        last.filter(|it| it.state.0 < state.0 && sample(path, it.state.0).is_ok_and(|now| now == it.samples));
+    let samples = sample(path, state.0)?;
+    let found = Known {
+        state,
+        samples,
+        start: grown.map(|it| it.start).unwrap_or_default(),
+        whole: (state.0 <= SMALL_BYTES).then_some(samples),
+        arrears: grown.map(|it| it.state.0 - it.start.0),
+    };
+    remember(&status, found);
     Ok((status, found))
 }
 
@@ -92,58 +104,84 @@ fn remember(status: &Metadata, found: Known) {
     if all.len() >= MAX_KNOWN {
         all.clear();
     }
-    all.insert(key(status), found);
+    // A small file is the likeliest to be written again within one tick of the clock.
+    if status.len() > SMALL_BYTES {
+        all.insert((status.dev(), status.ino()), found);
+    }
 }
 
 /// Remembers that a file is known to be of this version, so that the next checkpoint need not wait for its hash.
 pub fn recognise(status: &Metadata, version: &Version) {
-    if let Some(whole) =
-        version.whole.filter(|_| status.len() == version.length && status.len() > SMALL_BYTES)
-    {
-        remember(status, Known { samples: version.samples, start: (version.length, whole) });
+    let (state, Version { samples, whole, .. }) = (state_of(status), *version);
+    let is_known =
+        known().get(&(status.dev(), status.ino())).is_some_and(|it| it.state == state && it.whole.is_some());
+    if whole.is_some() && status.len() == version.length && !is_known {
+        remember(status, Known { state, samples, start: Start::default(), whole, arrears: None });
     }
+}
+
+fn version(status: &Metadata, Known { samples, whole, .. }: Known) -> Option<Version> {
+    Some(Version {
+        length: status.len(),
+        modified: status.modified().ok()?,
+        stamp: stamp_of(status),
+        samples,
+        whole,
+    })
 }
 
 /// As far as it is known. What is no file, or cannot be read here, has none.
 pub fn version_of(path: &Path) -> Option<Version> {
-    let (status, Known { samples, start }) = look_at(path).ok()?;
-    let length = status.len();
-    let whole = if length <= SMALL_BYTES { Some(samples) } else { (start.0 == length).then_some(start.1) };
-    Some(Version { length, modified: status.modified().ok()?, stamp: stamp_of(&status), samples, whole })
+    look_at(path).ok().and_then(|(status, found)| version(&status, found))
 }
 
-/// Hashes another piece of a file, and gives its version then. There is none if it is not that `version` any more.
-pub fn hash_more(path: &Path, version: &Version) -> Option<Version> {
-    let (status, found) = look_at(path).ok()?;
-    if (status.len(), status.modified().ok()?) != (version.length, version.modified) {
-        return None;
+/// What is left to do for a file's hash.
+pub struct Backlog {
+    pub bytes: u64,
+    /// If the file has been seen to grow: how many of those it had before.
+    pub arrears: Option<u64>,
+}
+
+/// The version of a file whose reader is waiting, and what is left to do. It is hashed whole if the reader `may_wait` for that.
+pub fn version_for_reader(
+    path: &Path,
+    may_wait: impl FnOnce(&Backlog) -> bool,
+) -> Option<(Version, Backlog)> {
+    let (status, mut found) = look_at(path).ok()?;
+    let backlog = Backlog { bytes: status.len() - found.start.0, arrears: found.arrears };
+    if found.whole.is_none() && may_wait(&backlog) {
+        while found.whole.is_none() && advance(path, &mut found).is_ok() {}
+        remember(&status, found);
     }
-    remember(&status, Known { start: extend(path, found.start, status.len()).ok()?, ..found });
-    // If it has been written to meanwhile, it has another key.
-    version_of(path).filter(|now| now.is_like(version))
+    Some((version(&status, found)?, backlog))
 }
 
-/// The same for a file that has grown since it was that `version`. What else has changed in it so far goes into the hash.
-pub fn hash_more_of_grown(path: &Path, version: &Version) -> Option<Version> {
-    let status =
-        fs::metadata(path).ok().filter(|it| it.ino() == version.stamp.0 && it.len() > version.length)?;
-    let key = (status.dev(), version.length, version.stamp);
-    let found = known().get(&key).copied()?;
-    let start = extend(path, found.start, version.length).ok()?;
-    known().insert(key, Known { start, ..found });
-    Some(Version { whole: (start.0 == version.length).then_some(start.1), ..*version })
-}
-
-/// Takes the hash of a file's first bytes one piece further.
-fn extend(path: &Path, (offset, hash): (u64, Hash), end: u64) -> io::Result<(u64, Hash)> {
-    let length = PIECE_BYTES.min(end - offset);
-    if length == 0 {
-        return Ok((offset, hash));
+/// Hashes another piece of a file as it is now, and gives its version after that.
+pub fn hash_more(path: &Path) -> Option<Version> {
+    let (status, mut found) = look_at(path).ok()?;
+    if found.whole.is_none() {
+        advance(path, &mut found).ok()?;
+        remember(&status, found);
     }
-    let mut bytes = hash.to_vec();
-    bytes.resize(hash.len() + length as usize, 0);
-    File::open(path)?.read_exact_at(&mut bytes[hash.len()..], offset)?;
-    Ok((offset + length, fingerprint(&bytes)))
+    // If it has been written to meanwhile, it has another state.
+    version_of(path)
+}
+
+fn advance(path: &Path, found: &mut Known) -> io::Result<()> {
+    found.whole = extend(path, &mut found.start, found.state.0)?;
+    Ok(())
+}
+
+/// Takes the hash of a file's first bytes one piece further. Gives that of all up to `end`, if less than a piece was left.
+fn extend(path: &Path, start: &mut Start, end: u64) -> io::Result<Option<Hash>> {
+    let (mut bytes, length) = (start.1.to_vec(), PIECE_BYTES.min(end - start.0));
+    bytes.resize(size_of::<Hash>() + length as usize, 0);
+    File::open(path)?.read_exact_at(&mut bytes[size_of::<Hash>()..], start.0)?;
+    if length < PIECE_BYTES {
+        return Ok(Some(fingerprint(&bytes)));
+    }
+    *start = (start.0 + length, fingerprint(&bytes));
+    Ok(None)
 }
 
 /// A hash of pieces from all over a file's first bytes.
@@ -160,16 +198,24 @@ fn sample(path: &Path, length: u64) -> io::Result<Hash> {
 /// Whether a file, which is at least as long, begins with the bytes of this version. `None` if only its samples are known
 /// to be the same.
 pub fn begins_with(path: &Path, version: &Version) -> io::Result<Option<bool>> {
+    goes_on_with(path, version, &mut Start::default())
+}
+
+/// The same, from a `start` that has been worked out for the file as it is now, and that this takes further.
+pub fn goes_on_with(path: &Path, version: &Version, start: &mut Start) -> io::Result<Option<bool>> {
     let is_alike = sample(path, version.length)? == version.samples;
     if !is_alike || version.length <= SMALL_BYTES {
         return Ok(Some(is_alike));
     }
     let Some(whole) = version.whole else { return Ok(None) };
-    let mut start = (0, Hash::default());
-    while start.0 < version.length {
-        start = extend(path, start, version.length)?;
+    if start.0 > version.length {
+        *start = Start::default();
     }
-    Ok(Some(start.1 == whole))
+    loop {
+        if let Some(now) = extend(path, start, version.length)? {
+            return Ok(Some(now == whole));
+        }
+    }
 }
 
 #[cfg(test)]
@@ -179,9 +225,9 @@ mod tests {
     #[test]
     fn a_change_between_the_samples_is_found_once_all_has_been_hashed() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        file.as_file().set_len(3 * PIECE_BYTES).unwrap();
+        file.as_file().set_len(3 * PIECE_BYTES - 1).unwrap();
         let sampled = version_of(file.path()).unwrap();
-        let steps = Vec::from_iter((0..3).map(|_| hash_more(file.path(), &sampled).unwrap()));
+        let steps = Vec::from_iter((0..3).map(|_| hash_more(file.path()).unwrap()));
         assert!(steps[1].whole.is_none() && steps[2].whole.is_some());
         assert_eq!(begins_with(file.path(), &steps[2]).unwrap(), Some(true));
         file.as_file().write_all_at(b"!", 2 * SAMPLE_BYTES).unwrap();

@@ -42,6 +42,14 @@ pub fn find(all: &[Given], thread: u32, number: RawFd) -> Option<&Given> {
         .find(|it| it.identity == (status.st_dev, status.st_ino) && !(it.is_file && is_apart(it.number)))
 }
 
+/// Whether a thread has the same file under that very number. A worker that has moved has opened it again there.
+pub fn is_in_place(all: &[Given], thread: u32, number: RawFd) -> bool {
+    let has = |it: &Given| {
+        stat(format!("/proc/{thread}/fd/{number}")).is_ok_and(|its| (its.st_dev, its.st_ino) == it.identity)
+    };
+    all.iter().any(|it| it.is_file && it.number == number && has(it))
+}
+
 impl Given {
     /// What it means that a child uses it under that number. Only an offset can be put back.
     pub fn change(&self, number: RawFd) -> Change {

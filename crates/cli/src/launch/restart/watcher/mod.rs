@@ -212,12 +212,16 @@ impl Watcher<'_> {
 
     /// The child uses a descriptor, which may be one that the job's command was given.
     fn note_use(&self, thread: u32, number: RawFd) -> Result<(), Over> {
+        if given::is_in_place(&self.given, thread, number) {
+            offsets::before_use(self.term, self.worker, thread, number)?;
+        }
         let Some(given) =
             (!self.given.is_empty()).then(|| given::find(&self.given, thread, number)).flatten()
         else {
             return Ok(());
         };
         if given.is_file {
+            offsets::before_use(self.term, self.worker, thread, number)?;
             offsets::note_use(self.term, self.worker, thread, number)?;
             extended::note_use(self.term, thread, number);
         }

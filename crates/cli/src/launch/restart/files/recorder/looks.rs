@@ -111,12 +111,8 @@ impl Recorder {
     /// Notes what a worker has found. The program does not wait for that record.
     pub fn note_look(&mut self, worker: WorkerId, inquiry: &Inquiry, answer: Answer) {
         let key = (PathBuf::from(&inquiry.path), question_of(inquiry));
-        self.sections.note(
-            worker,
-            inquiry,
-            &answer,
-            self.looks.subjects.get(&key).is_some_and(|it| it.is_polled),
-        );
+        let unguarded = self.sections.note(worker, inquiry, &answer);
+        self.records.extend(unguarded);
         if self.has_given_up || self.is_full() {
             return;
         } else if !self.looks.subjects.contains_key(&key) {

@@ -74,8 +74,8 @@ pub struct Recorder {
     /// The records of all those which the log lacks.
     unsent: Vec<Record>,
     unsent_since: Option<Instant>,
-    /// The files that have yet to be hashed whole, each with whether that is its first reading, and how much has been hashed while the program waited.
-    unhashed: VecDeque<(Reading, bool)>,
+    /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
+    unhashed: VecDeque<Reading>,
     promptly_hashed: u64,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,
@@ -83,6 +83,8 @@ pub struct Recorder {
     pending: BTreeMap<Attempt, Pending>,
     bursts: bursts::Bursts,
     locks: Locks,
+    /// The file whose lock has just been refused.
+    pub refused: Option<OsString>,
     /// The name that the last change was to make, if something that the log does not know had that.
     taken: Option<PathBuf>,
     looks: looks::Looks,
@@ -94,6 +96,8 @@ pub struct Recorder {
     has_spawned: bool,
     children: children::Work,
     has_noted_given: bool,
+    /// Whether the log has its [`Record::Warden`].
+    pub is_introduced: bool,
     lacks_names_since: Option<SystemTime>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
     has_given_up: bool,
@@ -136,7 +140,10 @@ impl Recorder {
         let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
         let to_be_remade = std::mem::take(&mut self.to_be_remade);
+        let (locks, records) = self.locks.next();
         *self = Self {
+            locks,
+            records,
             looks,
             sections,
             to_be_remade,
@@ -223,7 +230,8 @@ impl Recorder {
                 self.records.extend(self.bursts.prepare(warden, call));
             }
         }
-        self.take_records()
+        // Whoever sees this change may go on to change what the job has read.
+        if self.unsent.is_empty() { self.take_records() } else { self.flush_readings() }
     }
 
     /// Whether a write to this open file must leave the machine at once. One that was frozen would send it after the job has gone back.
@@ -301,15 +309,15 @@ impl Recorder {
     pub fn keep(&mut self, attempt: Attempt) -> Vec<Record> {
         let Pending { known, is_marked, .. } = self.pending.remove(&attempt).unwrap_or_default();
         known.into_iter().for_each(|(path, known)| _ = self.known.entry(path).or_insert(known));
-        self.locks
-            .note_granted(attempt)
-            .into_iter()
-            .chain(is_marked.then_some(Record::Won(attempt)))
-            .collect()
+        self.locks.note_end(attempt);
+        is_marked.then_some(Record::Won(attempt)).into_iter().collect()
     }
 
     pub fn withdraw(&mut self, attempt: Attempt) -> Vec<Record> {
-        let Some(pending) = self.pending.remove(&attempt) else { return self.locks.note_refused(attempt) };
+        let Some(pending) = self.pending.remove(&attempt) else {
+            self.refused = self.locks.note_end(attempt).map(|it| it.path);
+            return self.locks.strike_off();
+        };
         self.bytes -= pending.bytes;
         vec![Record::Withdrawn(attempt)]
     }
@@ -413,7 +421,9 @@ impl Recorder {
         let existing = |name: &Name| any(name).filter(|path| !is_free(path));
         let link = |file: RawFd| format!("/proc/{pid}/fd/{file}");
         match change {
-            Change::Look(_) | Change::Follow(_) | Change::Lock(..) => {}
+            Change::Look(_) | Change::Follow(_) => {}
+            // A try is an attempt, so this call waits.
+            Change::Lock(file, _) => self.records.extend(self.locks.prepare_wait((self.disks, pid), file)),
             Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(worker, pid, &name, path)),
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),

@@ -21,7 +21,7 @@ pub(super) const MAX_READ: usize = 400_000;
 /// The program waits while an input up to this length is hashed, for so many bytes in that time. Others are hashed later.
 const PROMPT_FILE_BYTES: u64 = 32 << 20;
 const PROMPT_BYTES: u64 = 128 << 20;
-/// A longer input is never hashed whole, so it must keep its time.
+/// A longer input is hashed whole only if it grows. Otherwise it must stay untouched.
 const MAX_HASHED_BYTES: u64 = 4 << 30;
 
 impl Recorder {
@@ -81,20 +81,18 @@ impl Recorder {
     /// that would keep a folder on a file server from being removed.
     pub fn hash_more(&mut self) -> Vec<Record> {
         let is_wanted = |it: &Reading| !self.has_given_up && !self.known.contains_key(Path::new(&it.target));
-        let Some((reading, is_first)) = self.unhashed.pop_front().filter(|it| is_wanted(&it.0)) else {
-            return Vec::new();
-        };
-        let (path, then) = (Path::new(&reading.target), &reading.version);
-        let of_grown = || is_first.then(|| versions::hash_more_of_grown(path, then))?;
-        match of_grown().or_else(|| versions::hash_more(path, then)).or_else(of_grown) {
-            Some(version) if version.whole.is_some() => {
+        let Some(reading) = self.unhashed.pop_front().filter(is_wanted) else { return Vec::new() };
+        let (target, then) = (Path::new(&reading.target), reading.version);
+        // One that has grown is hashed on for the sake of later readings.
+        match versions::hash_more(target).filter(|now| now.is_like(&then) || now.length > then.length) {
+            Some(now) if now.whole.is_none() => self.unhashed.push_front(reading),
+            Some(version) if version.is_like(&then) && version.stamp == then.stamp => {
                 // The last record of a file must be that of its last reading.
                 let last = self.read.get(reading.place.path()).map(|it| &it.0);
                 let last = last.filter(|it| !it.version.is_like(&version)).cloned();
                 return [Reading { version, ..reading }].into_iter().chain(last).map(Record::Read).collect();
             }
-            Some(_) => self.unhashed.push_front((reading, is_first)),
-            None => {}
+            _ => {}
         }
         Vec::new()
     }
@@ -179,20 +177,18 @@ impl Recorder {
             return;
         }
         // What cannot be looked at or read here, the program cannot read either.
-        let Some(mut version) = versions::version_of(target) else { return };
+        let hashed = &mut self.promptly_hashed;
+        let may_wait = |it: &versions::Backlog| match it.arrears {
+            Some(arrears) => arrears <= PROMPT_FILE_BYTES,
+            None if it.bytes <= PROMPT_FILE_BYTES && *hashed < PROMPT_BYTES => {
+                *hashed += it.bytes;
+                true
+            }
+            None => false,
+        };
+        let Some((version, backlog)) = versions::version_for_reader(target, may_wait) else { return };
         if !self.read.contains_key(&path) && !self.count_reading() {
             return;
-        }
-        if version.whole.is_none()
-            && version.length <= PROMPT_FILE_BYTES
-            && self.promptly_hashed < PROMPT_BYTES
-        {
-            self.promptly_hashed += version.length;
-            while version.whole.is_none()
-                && let Some(further) = versions::hash_more(target, &version)
-            {
-                version = further;
-            }
         }
         // A link may lie on this machine's own disk, wherever it leads.
         let (disks, links) = if path == target {
@@ -208,9 +204,10 @@ impl Recorder {
             reader,
             seen,
         };
-        let is_first = self.read.insert(path, (reading.clone(), [reader].into())).is_none();
-        if version.whole.is_none() && version.length <= MAX_HASHED_BYTES && self.unhashed.len() < MAX_READ {
-            self.unhashed.push_back((reading.clone(), is_first));
+        self.read.insert(path, (reading.clone(), [reader].into()));
+        let is_worth_it = version.length <= MAX_HASHED_BYTES || backlog.arrears.is_some();
+        if version.whole.is_none() && is_worth_it && self.unhashed.len() < MAX_READ {
+            self.unhashed.push_back(reading.clone());
         }
         self.send_soon(Record::Read(reading));
     }

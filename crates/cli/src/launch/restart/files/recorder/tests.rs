@@ -70,23 +70,30 @@ fn a_failure_to_look_is_not_taken_for_a_missing_file() {
     assert!(look_at(failing).is_err() && look(failing).is_err());
 }
 
-#[test]
-fn an_input_is_hashed_though_it_grows_meanwhile() {
+/// A machine reads a file four times as it grows, and a byte between the samples may change after the first. Gives the verdict.
+fn follow(promptly_hashed: u64, changed: Option<u64>) -> Result<(), String> {
     use std::os::unix::fs::FileExt;
     let (folder, mut log) = (tempfile::tempdir().unwrap(), lockclock_protocol::restart::UndoLog::default());
-    let mut machine = Recorder { promptly_hashed: u64::MAX, ..Recorder::default() };
+    let mut machine = Recorder { promptly_hashed, ..Recorder::default() };
     let path = folder.path().canonicalize().unwrap().join("traces");
     let file = File::create(&path).unwrap();
-    file.set_len(3 << 20).unwrap();
-    machine.note_version(WorkerId(0), path.clone(), &path);
-    for added in 1..=3 {
-        file.set_len((3 << 20) + added).unwrap();
+    for step in 1..=4 {
+        file.set_len(step * (3 << 20) + step).unwrap();
         machine.note_version(WorkerId(0), path.clone(), &path);
+        changed.filter(|_| step == 2).into_iter().for_each(|offset| file.write_all_at(b"!", offset).unwrap());
+    }
+    while machine.has_unhashed() {
         log.add(CheckpointId::default(), [machine.settle(), machine.hash_more()].concat());
     }
-    assert_eq!(check_inputs(&log, Peer::default(), |_| true), Ok(()));
-    file.write_all_at(b"!", 10_000).and_then(|()| file.set_len(4 << 20)).unwrap();
-    machine.note_version(WorkerId(0), path.clone(), &path);
     log.add(CheckpointId::default(), machine.settle());
-    assert!(check_inputs(&log, Peer::default(), |_| true).unwrap_err().contains("has changed"));
+    check_inputs(&log, Peer::default(), |_| true)
+}
+
+#[test]
+fn an_input_that_grows_passes_only_if_all_that_was_read_has_its_hash() {
+    assert_eq!(follow(0, None), Ok(()));
+    for offset in [10_000, (4 << 20) + 10_000] {
+        assert!(follow(0, Some(offset)).unwrap_err().contains("has changed"), "{offset}");
+    }
+    assert!(follow(u64::MAX, None).unwrap_err().contains("too large to be compared"));
 }

@@ -1,0 +1,102 @@
+//! Inputs that grow while they are open. The warden knows only the bytes that a file had when it was opened, so it hears again after a
+//! read that may have got others. It hashes those before the program can use them.
+
+use super::line::tell_warden;
+use crate::base::context::{ProcessWide, is_child, is_deputy};
+use crate::base::system_call::{SystemCall, borrow};
+use crate::base::system_calls::Deed;
+use crate::restart::{inherited, is_active};
+use lockclock::runtime;
+use lockclock_sys::warden::{Change, FromWorker, Name};
+use rustix::fs::{AtFlags, CWD, FileType, Stat, fstat, statat};
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::RawFd;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Whenever so many have been added, those that are not open are forgotten.
+const BETWEEN_SWEEPS: usize = 4096;
+
+/// The length that each had when the warden last heard of it, by inode. Devices differ from machine to machine.
+static LENGTHS: ProcessWide<BTreeMap<u64, i64>> = ProcessWide::new(BTreeMap::new());
+/// A bit for each of the first descriptors whose last read was of an input. It only saves a look before the next.
+static LATELY: AtomicU64 = AtomicU64::new(0);
+
+/// To be called before the warden hears that this name is opened for reading.
+pub(super) fn before_opening(name: &Name) {
+    let start = if name.directory < 0 { CWD } else { borrow(name.directory) };
+    let Some(status) = statat(start, &name.path, AtFlags::empty()).ok().filter(is_file) else { return };
+    LENGTHS.with(|all| {
+        if !all.contains_key(&status.st_ino) && (all.len() + 1) % BETWEEN_SWEEPS == 0 {
+            let open = BTreeSet::from_iter(inherited::open_files().into_iter().map(|it| it.1.st_ino));
+            all.retain(|inode, _| open.contains(inode));
+        }
+        all.insert(status.st_ino, status.st_size);
+    });
+}
+
+fn is_file(status: &Stat) -> bool {
+    FileType::from_raw_mode(status.st_mode).is_file()
+}
+
+fn source_of(call: SystemCall) -> Option<RawFd> {
+    let source = match call.deed() {
+        Deed::Read { .. } => Some(call.arguments[0] as RawFd),
+        Deed::Copy => call.source().map(|it| it.descriptor),
+        _ => None,
+    };
+    source.filter(|_| is_programs())
+}
+
+fn is_programs() -> bool {
+    is_active() && (!runtime::inside() || is_deputy()) && !is_child()
+}
+
+fn bit_of(file: RawFd) -> u64 {
+    1_u64.checked_shl(file as u32).unwrap_or(0)
+}
+
+/// For an input: its status, and whether its length has changed.
+fn look_at(file: RawFd) -> Option<(Stat, bool)> {
+    let status = fstat(borrow(file)).ok().filter(is_file)?;
+    LENGTHS.with(|all| all.get(&status.st_ino).copied()).map(|length| (status, length != status.st_size))
+}
+
+/// Whether a call must be followed by [`after`].
+pub(super) fn concerns(call: SystemCall) -> bool {
+    source_of(call).is_some_and(|file| LATELY.load(Relaxed) & bit_of(file) != 0 || look_at(file).is_some())
+}
+
+/// To follow a call that has succeeded, with this result.
+pub(super) fn after(call: SystemCall, result: usize) {
+    let Some(file) = source_of(call) else { return };
+    let is_input = if result > 0 { follow(file) } else { look_at(file).is_some() };
+    if is_input != (LATELY.load(Relaxed) & bit_of(file) != 0) {
+        LATELY.fetch_xor(bit_of(file), Relaxed);
+    }
+}
+
+/// To be told of each of the program's calls.
+pub(super) fn before_call(call: SystemCall) {
+    if call.number == libc::SYS_mmap && call.arguments[3] as libc::c_int & libc::MAP_ANONYMOUS == 0 {
+        follow(call.arguments[4] as RawFd);
+    }
+}
+
+/// Tells the warden if this is an input whose length has changed. Gives whether it is an input.
+fn follow(file: RawFd) -> bool {
+    let Some((status, has_changed)) = look_at(file) else { return false };
+    if has_changed {
+        runtime::privately(|| {
+            let name = Name {
+                directory: libc::AT_FDCWD,
+                path: format!("/proc/self/fd/{file}").into(),
+                follows: true,
+            };
+            tell_warden(&FromWorker::Change(Change::Read(name)));
+        });
+        LENGTHS.with(|all| all.insert(status.st_ino, status.st_size));
+        super::looks::note_unlogged();
+    }
+    true
+}
