@@ -97,12 +97,15 @@ class Job:
         options += ["--failure-timeout", f"{scenario.timeout_s}s"]
         options += [] if scenario.threads else ["--ranks", scenario.workers]
         options += ["--data", machine.disk] if scenario.blackouts else []
-        options += ["--resume"] if self.resumes() else []
+        options += ["--resume", *self.answers()] if self.resumes() else []
         program = self.build / (scenario.client.name + "_threads" * scenario.threads)
         arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
         runs_ahead = scenario.on_failure == "restart" or "--run-ahead" in scenario.options
         arguments += [f"job_seed={scenario.seed}", f"unlocks_wait={int(not runs_ahead)}"]
         machine.start(options, [program, *arguments], scenario.detection, self.cores_of(machine), scenario.consistency)
+
+    def answers(self):
+        return []
 
     def resumes(self):
         return self.first_worker > 0
@@ -366,9 +369,14 @@ class Job:
         statuses = [machine.launcher.returncode for machine in self.spared]
         if set(statuses) <= {0, STOPPED} and any(statuses) and self.lost_a_page():
             self.tally["stopped_for_a_lost_page"] += 1
+        elif set(statuses) == {STOPPED} and self.doubts_its_output():
+            self.tally["ended_in_doubt_of_its_output"] += 1
         elif any(statuses):
             self.allow_for_cut_section()
             raise Violation(f"the launchers exited with {statuses}")
+
+    def doubts_its_output(self):
+        return False
 
     def lost_a_page(self):
         """Only a client that has said so touches pages that may be lost, and only after its audit."""

@@ -93,7 +93,7 @@ class Machine:
         if cores:
             setting += ["taskset", "-c", ",".join(map(str, cores))]
         # A scenario's own options come later, and prevail.
-        options = ["--workers-per-node", 1, "--count-main", *naming(consistency), *options]
+        options = ["--workers-per-node", 1, "--count-main", "--rejoin", *naming(consistency), *options]
         command = [*self.enter, *self.disguise, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options]
         command += ["--", *program]
         with self.log.open("a") as log, self.input.open() as given:

@@ -141,6 +141,12 @@ class RestartingJob(Job):
     def resumes(self):
         return any(name.startswith("blackout") for name in self.tally)
 
+    def answers(self):
+        """After a power cut only the reader knows how much output has come."""
+        if self.scenario.client.name != "crew":
+            return []
+        return ["--print-from", sum(map(len, re.findall(r"(?m)^step \d+\n", self.said())))]
+
     def terminate(self, how):
         """SIGTERM must end every command with 143, after a checkpoint that has all the rounds that came before it."""
         time.sleep(self.random.uniform(0, 1))
@@ -178,6 +184,10 @@ class RestartingJob(Job):
         members = {node["host"] for node in wait_until("the job runs", self.nodes)}
         self.spared = [machine for machine in self.machines if machine.address in members]
         super().finish()
+
+    def doubts_its_output(self):
+        """The machine that showed it was lost just then. All else is judged as usual."""
+        return all(words in self.said() for words in ("may have shown the next", "the program has ended with 0, but"))
 
     def check_output(self, steps):
         check_steps(self.said(), self.said(), steps)

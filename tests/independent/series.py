@@ -163,7 +163,7 @@ class Machine:
         command = [settings.bin / "lockclock", "run", "--hosts", settings.hosts, "--host-index", str(settings.index)]
         command += ["--key-file", settings.key_file, "--name", job.name, "--workers-per-node", str(CORES)]
         command += naming(CONSISTENCY)  # A job's own comes later, and prevails.
-        command += ["--count-main", *job.options.format(**sizes).split(), "--", settings.bin / client]
+        command += ["--rejoin", "--count-main", *job.options.format(**sizes).split(), "--", settings.bin / client]
         command += [*reversed(arguments), *defaults]  # A client takes the first of two settings.
         with (settings.results / f"{job.name}.out").open("a") as out:
             with (settings.results / f"{job.name}.log").open("a") as log:

@@ -341,18 +341,6 @@ fn resume_unwary(sandbox: &Sandbox, arguments: &str) -> Running {
     ))
 }
 
-/// Machines may die between showing output and recording that. Then just those bytes come again, at `offset`, and the
-/// job must have said how many.
-fn remove_announced_repeat(sandbox: &Sandbox, offset: usize, said: &str) {
-    let Some((_, rest)) = said.split_once("may have shown the next ") else { return };
-    let bytes: usize = rest.split(' ').next().unwrap().parse().unwrap();
-    let mut output = fs::read(sandbox.path("cluster/output")).unwrap();
-    if output[..offset].ends_with(&output[offset..offset + bytes]) {
-        output.drain(offset..offset + bytes);
-        fs::write(sandbox.path("cluster/output"), output).unwrap();
-    }
-}
-
 #[test]
 fn a_job_is_resumed_after_every_machine_dies_after_sigterm_and_despite_a_flipped_byte() {
     let sandbox = Sandbox::new();
@@ -364,14 +352,12 @@ fn a_job_is_resumed_after_every_machine_dies_after_sigterm_and_despite_a_flipped
         wardens.iter().for_each(|&warden| signal(warden, which));
     }
     assert!(job.finish().failure().contains("every machine is gone"));
-    let shown = fs::read(sandbox.path("cluster/output")).unwrap().len();
 
     let job = resume_unwary(&sandbox, "150");
     await_status(&sandbox, "the job to go on", |_| true);
     signal(job.pid(), Signal::TERM);
     let said = job.finish().failure();
     assert!(said.contains("with --resume to go on"), "{said}");
-    remove_announced_repeat(&sandbox, shown, &said);
 
     let files = fs::read_dir(sandbox.path("data/machine-1")).unwrap().map(|it| it.unwrap().path());
     let share = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();

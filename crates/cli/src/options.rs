@@ -35,9 +35,12 @@ pub struct RunOptions {
     /// Real machines, started over ssh: a list with commas, or @FILE with one on each line
     #[arg(long, value_name = "LIST")]
     pub hosts: Option<String>,
-    /// This is machine I of --hosts, and something else starts the others; run it again to rejoin
+    /// This is machine I of --hosts, and something else starts the others
     #[arg(long, value_name = "I", requires_all = ["hosts", "key_file"])]
     pub host_index: Option<u16>,
+    /// With --host-index: join the job if it is running, as a second try does; without it, wait for that job's end
+    #[arg(long, requires = "host_index")]
+    pub rejoin: bool,
     /// Nodes on each machine; they fail together
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub nodes_per_host: u16,
@@ -97,8 +100,11 @@ pub struct RunOptions {
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
     /// Start the ranks on the regions that an earlier job saved in --data; with restart, go on from its last checkpoint
-    #[arg(long, requires = "data")]
-    pub resume: bool,
+    #[arg(long, requires = "data", value_enum, value_name = "WHICH", num_args = 0..=1, require_equals = true, default_missing_value = "last")]
+    pub resume: Option<Resume>,
+    /// With --resume and restart: the output's reader has so many bytes of all that the job has printed; a job that cannot tell asks
+    #[arg(long, requires = "resume", value_name = "BYTE")]
+    pub print_from: Option<u64>,
     /// A file that holds the job's secret: 16 bytes or more, and closed to other users [default: a fresh secret]
     #[arg(long, value_name = "F")]
     pub key_file: Option<PathBuf>,
@@ -160,6 +166,17 @@ pub enum Consistency {
     Release,
 }
 
+/// The values of `--resume`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Resume {
+    /// What was saved last
+    Last,
+    /// The same, but start afresh if nothing has been saved
+    IfAny,
+    /// With restart: the checkpoint from before the program had SIGINT, SIGHUP, SIGUSR1 or SIGUSR2
+    BeforeSignal,
+}
+
 /// The values of `--on-failure`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum OnFailure {
@@ -197,6 +214,11 @@ impl RunOptions {
         let restarts = self.on_failure == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
         ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
+        ensure!(restarts || self.print_from.is_none(), "--print-from needs --on-failure restart");
+        ensure!(
+            restarts || self.resume != Some(Resume::BeforeSignal),
+            "--resume=before-signal needs --on-failure restart"
+        );
         Ok(())
     }
 

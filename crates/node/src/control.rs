@@ -48,8 +48,6 @@ pub enum Order {
     Signal(UserSignal),
     /// For the first node of a launcher that is apart: tell the other machines of this signal.
     Announce(Claim),
-    /// Tell this to whoever asks for a snapshot from now on.
-    Rewritten(crate::standing::Rewritten),
 }
 
 /// From a node to its launcher.

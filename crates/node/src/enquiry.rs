@@ -5,7 +5,6 @@ use crate::net::Network;
 use crate::out_of_band::OutOfBand;
 use crate::plan::Plan;
 use crate::seal::Lane;
-use crate::standing::Answer;
 use lockclock_protocol::Slot;
 use mio::{Events, Poll};
 use std::ffi::OsStr;
@@ -30,8 +29,8 @@ impl Enquiry {
         Ok(Self { poll, network, others: firsts.filter(|&it| it != slot).collect() })
     }
 
-    /// Asks each other machine, and gives the answers that come within `patience`.
-    pub fn ask(&mut self, patience: Duration) -> io::Result<Vec<Answer>> {
+    /// Asks each other machine, and gives the answers that come within `patience`: whether that is in a job that has formed.
+    pub fn ask(&mut self, patience: Duration) -> io::Result<Vec<bool>> {
         let question = postcard::to_stdvec(&OutOfBand::Ask(0)).expect("it can be encoded");
         self.others.iter().for_each(|&to| self.network.send(to, Lane::OutOfBand, question.clone(), now()));
         let (end, mut events, mut answers) = (now() + patience, Events::with_capacity(64), Vec::new());
@@ -45,12 +44,9 @@ impl Enquiry {
             }
             events.iter().for_each(|event| self.network.handle_event(event));
             self.network.receive(|lane, _, bytes, _| {
-                match postcard::from_bytes(bytes).ok().filter(|_| lane == Lane::OutOfBand) {
-                    Some(OutOfBand::Tell(snapshot, _)) => {
-                        answers.push(Answer::Formed(snapshot.status.id.is_some()))
-                    }
-                    Some(OutOfBand::Rewritten(files)) => answers.push(Answer::Rewritten(files)),
-                    _ => {}
+                let answer = postcard::from_bytes(bytes).ok().filter(|_| lane == Lane::OutOfBand);
+                if let Some(OutOfBand::Tell(snapshot, _)) = answer {
+                    answers.push(snapshot.status.id.is_some());
                 }
             });
         }

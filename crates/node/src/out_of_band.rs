@@ -38,12 +38,10 @@ pub enum OutOfBand {
     ScriptsNoted,
     /// My launcher has had a signal, at this time by my clock.
     Signalled(Claim, Time),
-    /// I form no job until you say that your command has none of these.
-    Outgrown(crate::standing::Outgrown),
-    /// It has none.
+    /// I form no job until you say that your command is not behind mine.
+    Standing(crate::standing::Standing),
+    /// It is not.
     InStep,
-    /// For a command that asks whether it may rejoin.
-    Rewritten(crate::standing::Rewritten),
 }
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.

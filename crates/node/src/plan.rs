@@ -59,4 +59,6 @@ pub struct Data {
     pub path: PathBuf,
     /// Whether to go on from what is there.
     pub resume: bool,
+    /// Whether to start afresh if nothing is.
+    pub may_be_new: bool,
 }

@@ -1,42 +1,36 @@
-//! How far a command has come in its machine's loop of like commands, as far as another machine can tell.
+//! With `--host-index`: which job of its machine's loop of like commands a command is for.
 //!
-//! Machines' directories and variables may differ for good, so a difference alone says nothing. But a command that has just
-//! what another machine's *last* command had, and what that machine has changed since, is one turn behind it.
+//! Why it is safe. Without `--rejoin` each command is for a new job. A machine counts its commands that have ended in a row before
+//! their jobs formed, and only commands with one count form a job. One that is behind ends, so that its successor's count is higher.
 
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
 
-/// What a machine's earlier commands were given, whose jobs never formed, and its present one is not. Each thing is a hash
-/// of its name and value, with the words that name it.
-pub type Outgrown = BTreeMap<u64, String>;
-
-/// The words for those of a command's files that have changed while it ran. So they are the job's, and no loop's.
-pub type Rewritten = BTreeSet<String>;
-
-/// What a command that only listens hears from another machine.
-pub enum Answer {
-    /// Whether that one is in a job that has formed.
-    Formed(bool),
-    /// What it has seen change.
-    Rewritten(Rewritten),
-}
-
-/// One command's. It is empty without `--host-index`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
-    /// Such a hash of each thing that it is given.
-    pub given: BTreeSet<u64>,
-    /// It forms no job with a command that has any of these.
-    pub outgrown: Outgrown,
+/// One command's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It takes its machine's place in whichever job it finds: it has `--rejoin`, or something else tells jobs apart.
+    #[default]
+    Any,
+    /// It only founds a job, and follows so many commands whose jobs never formed.
+    After(u32),
 }
 
 impl Standing {
-    /// Why this command's job cannot form, if `machine` has gone on from it.
-    pub fn is_behind(&self, machine: u16, theirs: &Outgrown) -> Option<String> {
-        let (_, what) = theirs.iter().find(|(hash, _)| self.given.contains(hash))?;
-        Some(format!(
-            "this job's command on machine {machine} ended before the job had formed, and {what} is different for the one that \
-             runs there now. That is taken for the next of a loop; if it is not, stop it and run all commands again"
-        ))
+    /// Whether other machines' commands may be behind it.
+    pub fn is_ahead(self) -> bool {
+        matches!(self, Self::After(1..))
     }
+
+    /// Whether the `other` command is for a later job.
+    pub fn is_behind(self, other: Self) -> bool {
+        matches!((self, other), (Self::After(own), Self::After(theirs)) if own < theirs)
+    }
+}
+
+/// Why a command's job cannot form, if `machine` has gone on from it.
+pub fn overtaken_by(machine: u16) -> String {
+    format!(
+        "this job's command on machine {machine} ended before the job had formed, and the one that runs there now is for the next; \
+         if it is a second try at this job, give it --rejoin, or run this command again"
+    )
 }

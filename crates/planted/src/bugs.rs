@@ -224,6 +224,8 @@ pub enum Bug {
     CountedBeforeWhole,
     /// Output is shown before every member has the checkpoint that covers it.
     OutputLetOutEarly,
+    /// A job that resumes shows again what its reader may have, without asking.
+    DoubtfulOutputRepeated,
     /// Only the members that have taken a commit count as knowing its checkpoint, and they may all be lost.
     ProposalIgnored,
     /// A checkpoint is given up as soon as every holder of one share is silent.

@@ -33,6 +33,7 @@ const NEED_RESTARTS: &[Bug] = &[
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
     Bug::CutSplitsBarrier,
+    Bug::DoubtfulOutputRepeated,
     Bug::FirstMajorityGoesOn,
     Bug::ForgottenBlockAwaited,
     Bug::ListenerBlamed,
@@ -45,6 +46,7 @@ const NEED_RESTARTS: &[Bug] = &[
 /// Bugs that count as caught only by a failure with these words.
 const MESSAGES: &[(Bug, &str)] = &[
     (Bug::AbsentHolderGivenUp, "whose holders were only cut off"),
+    (Bug::DoubtfulOutputRepeated, "output comes twice without a warning"),
     (Bug::FirstMajorityGoesOn, "dropped for an outage of the whole network"),
     (Bug::ListenerBlamed, "dropped in place of a bad one"),
     (Bug::PageCacheTrusted, "a torn write was taken for damage"),

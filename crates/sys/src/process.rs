@@ -28,8 +28,6 @@ pub const GUARD_BYTES: usize = 8;
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
 /// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.
 pub const FILES_VARIABLE: &str = "LOCKCLOCK_STANDARD_FILES";
-/// It has this too, if the output is only appended to until the program seeks there, though natively it is no log.
-pub const MADE_A_LOG: char = 'L';
 /// Set if the job's command was started with its standard input closed.
 pub const NO_INPUT_VARIABLE: &str = "LOCKCLOCK_NO_INPUT";
 /// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones. A worker

@@ -1,4 +1,4 @@
-//! With `--data`, checkpoints go on after a signal, and a job whose program has answered it by failing is resumed from before it.
+//! With `--data`, checkpoints go on after a signal, and a job whose program has answered it by failing can be resumed from before it.
 
 use crate::ending_signals::{await_lines, kill};
 use crate::support::*;
@@ -25,6 +25,10 @@ fn start_program<'a>(sandbox: &'a Sandbox, options: &str, program: &str) -> Job<
 
 fn resume(sandbox: &Sandbox) -> Job<'_> {
     start(sandbox, "--failure-timeout 60s --resume")
+}
+
+fn resume_earlier(sandbox: &Sandbox) -> Job<'_> {
+    start(sandbox, "--failure-timeout 60s --resume=before-signal")
 }
 
 /// A job that has checkpoints from before a signal, and from after it has said this in answer.
@@ -66,7 +70,7 @@ fn touch(sandbox: &Sandbox, name: &str) {
 }
 
 #[track_caller]
-fn is_resumed_from_before_the_signal(sandbox: &Sandbox) {
+fn is_resumed_from_before_the_signal(sandbox: &Sandbox, resume: fn(&Sandbox) -> Job) {
     touch(sandbox, "stop");
     assert!(!resume(sandbox).ends_with(0).contains("marked"));
     assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"a");
@@ -81,13 +85,36 @@ fn a_program_that_has_tidied_up_and_failed_is_resumed_with_its_files_from_before
         let sandbox = with_tidier();
         let job = signalled(&sandbox, name, "marked y\n");
         touch(&sandbox, "tidy");
-        job.ends_with(status);
+        assert!(job.ends_with(status).contains("--resume=before-signal"));
         if name == "USR1" {
             resume(&sandbox).ends_with(status);
             fs::remove_dir_all(sandbox.path("saved/machine-1")).unwrap();
         }
-        is_resumed_from_before_the_signal(&sandbox);
+        is_resumed_from_before_the_signal(&sandbox, resume_earlier);
     }
+}
+
+#[test]
+fn only_if_its_user_asks_for_that_however_often_it_has_failed() {
+    let sandbox = with_tidier();
+    let job = signalled(&sandbox, "INT", "marked y\n");
+    touch(&sandbox, "tidy");
+    job.ends_with(130);
+    for _ in 0..3 {
+        resume(&sandbox).ends_with(130);
+        assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"ayz");
+    }
+}
+
+#[test]
+fn which_is_refused_if_no_signal_has_come() {
+    let sandbox = with_tidier();
+    let job = start(&sandbox, "--failure-timeout 60s");
+    job.saves_after("marked a\n");
+    job.send("TERM");
+    job.ends_with(143);
+    assert!(resume_earlier(&sandbox).ends_with(70).contains("no checkpoint from before a signal"));
+    is_resumed_from_before_the_signal(&sandbox, resume);
 }
 
 #[test]
@@ -100,7 +127,7 @@ fn so_it_is_if_sigterm_has_stopped_its_tidying() {
     job.saves_after("going back");
     touch(&sandbox, "tidy");
     job.ends_with(130);
-    is_resumed_from_before_the_signal(&sandbox);
+    is_resumed_from_before_the_signal(&sandbox, resume_earlier);
 }
 
 #[test]
@@ -112,7 +139,7 @@ fn the_last_checkpoint_is_still_there_if_the_earlier_one_is_refused() {
     touch(&sandbox, "tidy");
     job.ends_with(85);
     resume(&sandbox).ends_with(85);
-    assert!(resume(&sandbox).ends_with(70).contains("another --resume"));
+    assert!(resume_earlier(&sandbox).ends_with(70).contains("/log"));
     resume(&sandbox).ends_with(85);
     assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"ayanother\nz");
 }
@@ -123,7 +150,7 @@ fn sigterm_takes_its_checkpoint_after_a_hangup_that_the_program_has_outlived() {
     let job = signalled(&sandbox, "HUP", "asked\n");
     job.send("TERM");
     assert!(!job.ends_with(143).contains("may be ending"));
-    is_resumed_from_before_the_signal(&sandbox);
+    is_resumed_from_before_the_signal(&sandbox, resume);
 }
 
 #[test]
@@ -147,7 +174,7 @@ fn sigterm_ends_such_a_job_while_it_waits_out_an_outage() {
     eventually("the first machine to notice", || (!is_alive(nodes[0])).then_some(()));
     job.send("TERM");
     job.ends_with(143);
-    is_resumed_from_before_the_signal(&sandbox);
+    is_resumed_from_before_the_signal(&sandbox, resume);
 }
 
 /// A job of `reporter` that has been saved at its first gate, and then at its second. A `signal` takes the place of the first.
@@ -160,9 +187,9 @@ fn reporter_at_two<'a>(sandbox: &'a Sandbox, program: &str, signal: Option<&str>
     job
 }
 
-fn resume_reporter<'a>(sandbox: &'a Sandbox, program: &str) -> Job<'a> {
+fn resume_reporter<'a>(sandbox: &'a Sandbox, program: &str, which: &str) -> Job<'a> {
     ["one", "two", "three"].into_iter().for_each(|name| touch(sandbox, name));
-    start_program(sandbox, "--failure-timeout 60s --resume", program)
+    start_program(sandbox, &format!("--failure-timeout 60s --resume={which}"), program)
 }
 
 #[test]
@@ -172,8 +199,8 @@ fn going_back_to_before_a_signal_is_announced_and_keeps_what_it_undoes() {
     touch(&sandbox, "tidy");
     job.ends_with(130);
     touch(&sandbox, "stop");
-    let said = resume(&sandbox).ends_with(0);
-    assert!(said.contains("in answer to SIGINT") && said.contains("kept in "), "{said}");
+    let said = resume_earlier(&sandbox).ends_with(0);
+    assert!(said.contains("from before SIGINT") && said.contains("kept in "), "{said}");
     let kept = sandbox.shell("cd saved/undone-*/\"$(pwd -P)\"; ls; cat log; head -c 1 table").finish();
     assert_eq!(kept.success(), "log\ntable\ny\nz\nayzz");
 }
@@ -190,7 +217,7 @@ fn the_earlier_checkpoint_outlasts_a_restart_that_has_made_a_file_anew() {
     await_lines(&job.1, "at three\n", 3);
     touch(&sandbox, "three");
     job.ends_with(85);
-    resume_reporter(&sandbox, "reporter").ends_with(0);
+    resume_reporter(&sandbox, "reporter", "before-signal").ends_with(0);
     assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"begun\ngoing on\nending\n");
 }
 
@@ -203,7 +230,11 @@ fn a_log_that_was_rotated_after_the_signal_is_not_cut() {
         job.saves_after("at two\n");
         ["two", "three"].into_iter().for_each(|name| touch(&sandbox, name));
         job.ends_with(85);
-        assert!(resume_reporter(&sandbox, "reporter").ends_with(70).contains("has cut or replaced"));
+        assert!(
+            resume_reporter(&sandbox, "reporter", "before-signal")
+                .ends_with(70)
+                .contains("has cut or replaced")
+        );
         assert_eq!(sandbox.shell("cat old log").finish().success(), "begun\ngoing on\nending\n");
     }
 }
@@ -217,6 +248,6 @@ fn a_job_is_resumed_that_has_written_a_file_under_two_names() {
     await_lines(&job.1, "at three\n", 1);
     job.send("HUP");
     job.finish();
-    resume_reporter(&sandbox, "reporter twin").ends_with(0);
+    resume_reporter(&sandbox, "reporter twin", "last").ends_with(0);
     assert_eq!(fs::read(sandbox.path("log")).unwrap(), b"a text that is longer than the log\n");
 }

@@ -278,7 +278,7 @@ fn a_job_is_resumed_from_before_the_ctrl_c_that_it_has_answered() {
     fs::write(sandbox.path("tidy"), "").unwrap();
     assert_eq!(job.finish().status.code(), Some(3));
     fs::write(sandbox.path("stop"), "").unwrap();
-    start(&sandbox, &format!("{options} --resume -- ./answers tidies")).finish().success();
+    start(&sandbox, &format!("{options} --resume=before-signal -- ./answers tidies")).finish().success();
 }
 
 #[test]

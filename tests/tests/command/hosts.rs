@@ -60,7 +60,12 @@ fn every_machine_exits_as_the_program_did() {
 fn the_same_command_rejoins_and_runs_no_rank_again() {
     let (sandbox, port) = (furnished(), free_ports());
     let start = |index| {
-        machine(&sandbox, port, index, "--key-file key --ranks 3 --on-failure continue -- ./counter stop")
+        machine(
+            &sandbox,
+            port,
+            index,
+            "--key-file key --rejoin --ranks 3 --on-failure continue -- ./counter stop",
+        )
     };
     let [first, second, third] = [0, 1, 2].map(start);
     first.await_output("rank 0 is running");
@@ -81,7 +86,7 @@ fn the_same_command_rejoins_and_runs_no_rank_again() {
 #[test]
 fn the_second_machine_tells_of_every_node_of_the_first_as_it_goes_and_returns() {
     let (sandbox, port) = (furnished(), free_ports());
-    let rest = "--key-file key --nodes-per-host 3 --ranks 9 --on-failure continue -- ./counter stop";
+    let rest = "--key-file key --rejoin --nodes-per-host 3 --ranks 9 --on-failure continue -- ./counter stop";
     let start = |index| machine(&sandbox, port, index, rest);
     let [first, second, third] = [0, 1, 2].map(start);
     await_workers(&sandbox, 9);
@@ -200,8 +205,9 @@ fn a_port_that_the_last_run_still_has_is_waited_for() {
 #[test]
 fn a_machine_that_cannot_rejoin_yet_waits_and_harms_nothing() {
     let (sandbox, port) = (furnished(), free_ports());
-    let start =
-        |index| machine(&sandbox, port, index, "--key-file key --ranks 1 --failure-timeout 1h -- sleep 1000");
+    let start = |index| {
+        machine(&sandbox, port, index, "--key-file key --rejoin --ranks 1 --failure-timeout 1h -- sleep 1000")
+    };
     let [first, _second, third] = [0, 1, 2].map(start);
     signal(node_pid(&await_workers(&sandbox, 1), 1), Signal::STOP);
     signal(third.pid(), Signal::TERM);
@@ -214,8 +220,9 @@ fn a_machine_that_cannot_rejoin_yet_waits_and_harms_nothing() {
 #[test]
 fn one_that_is_still_waiting_when_the_job_ends_says_so() {
     let (sandbox, port) = (furnished(), free_ports());
-    let start =
-        |index| machine(&sandbox, port, index, "--key-file key --ranks 1 --failure-timeout 1h -- sleep 1000");
+    let start = |index| {
+        machine(&sandbox, port, index, "--key-file key --rejoin --ranks 1 --failure-timeout 1h -- sleep 1000")
+    };
     let [first, second, third] = [0, 1, 2].map(start);
     signal(node_pid(&await_workers(&sandbox, 1), 1), Signal::STOP);
     signal(third.pid(), Signal::KILL);

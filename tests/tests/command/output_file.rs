@@ -120,15 +120,24 @@ fn fortrans_threads_print_there_in_turn() {
 }
 
 #[test]
-fn a_fortran_unit_on_dev_stdout_follows_the_earlier_output() {
+fn a_fortran_unit_on_dev_stdout_has_its_own_offset() {
     if !lockclock_tests::installed(&["gfortran"]) {
         return;
     }
     let sandbox = Sandbox::new();
-    sandbox.compile("tests/programs/named_unit.f90", &[]);
-    let run = format!("(echo before; ./lockclock run {RESTART} -- ./named_unit)");
-    let finished = sandbox.shell(&format!("{run} > out; {run} >> out; cat out")).finish();
-    assert_eq!(finished.stdout, "before\none\ntwo\nthree\n".repeat(2), "{finished:?}");
+    for program in ["named_unit", "long_records"] {
+        sandbox.compile(&format!("tests/programs/{program}.f90"), &[]);
+        let twice = |run: &str| {
+            format!(
+                "(echo before; {run} ./{program}) > out; cp out first; (echo again; {run} ./{program}) >> out"
+            )
+        };
+        let [native, job] = ["", &format!("./lockclock run {RESTART} --")].map(twice);
+        sandbox
+            .shell(&format!("{native}; cat first out > native; {job}; cat first out | cmp native"))
+            .finish()
+            .success();
+    }
 }
 
 #[test]
@@ -144,10 +153,96 @@ fn an_overwrite_is_made_in_a_file_that_takes_the_errors_too() {
 }
 
 #[test]
-fn a_threads_cut_of_a_log_by_a_duplicate_stops_the_job() {
+fn a_cut_of_a_log_is_made() {
+    in_every_mode(
+        "for way in cuts 'echo result; echo draft; truncate -s 15 /dev/stdout' 'echo old; echo new > /dev/stdout; echo newer'; do
+            echo heading | tee native > out; ./filter \"$way\" >> native; $run ./filter \"$way\" >> out; cmp native out
+        done",
+    );
+}
+
+#[test]
+fn or_stops_the_job_if_another_program_has_appended() {
     let sandbox = with_filter();
-    let finished = sandbox.shell(&format!("./lockclock run {RESTART} -- ./filter cuts >> out")).finish();
-    assert!(finished.status.code() == Some(70) && finished.stderr.contains("appended to"), "{finished:?}");
+    let child = "echo result; until [ -e go ]; do sleep 0.05; done; truncate -s 2 /dev/stdout";
+    let job = remote_shell(&sandbox, &format!("./lockclock run {REMOTE} -- ./filter '{child}' >> out"));
+    job.eventually("the output", || fs::read(sandbox.path("out")).ok().filter(|it| it == b"result\n"));
+    sandbox.shell("echo rival >> out; touch go").finish().success();
+    let finished = job.finish();
+    assert!(
+        finished.status.code() == Some(70) && finished.stderr.contains("does not hold just"),
+        "{finished:?}"
+    );
+    assert_eq!(fs::read_to_string(sandbox.path("out")).unwrap(), "result\nrival\n");
+}
+
+/// The later bytes lie where they would have, after zeroes. What came before is no longer at hand to be compared.
+#[test]
+fn or_if_it_has_cut_off_what_had_been_freed() {
+    let sandbox = with_filter();
+    let child = "yes | head -c 12000000; touch full; until [ -e go ]; do sleep 0.05; done; : > /dev/stdout; echo more";
+    let job = remote_shell(&sandbox, &format!("./lockclock run {REMOTE} -- ./filter '{child}' > out"));
+    job.eventually("the output", || {
+        fs::metadata(sandbox.path("out")).ok().filter(|it| it.len() == 12_000_000)
+    });
+    fs::write(sandbox.path("go"), "").unwrap();
+    let finished = job.finish();
+    assert!(finished.status.code() == Some(70) && finished.stderr.contains("too far back"), "{finished:?}");
+}
+
+#[test]
+fn the_long_lines_of_children_stay_whole_among_the_errors() {
+    let children = "for letter in a b c d; do ./filter records $letter >&2 & done; wait";
+    let script =
+        format!("./lockclock run -- ./filter '{children}' 2> errors; wc -l < errors; sort -u errors | wc -l");
+    assert_eq!(with_filter().shell(&script).finish().success(), "4000\n4\n");
+}
+
+fn with_reopener() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/reopener.c", &[]);
+    sandbox
+}
+
+#[test]
+fn each_opening_by_name_has_its_own_offset_and_flags() {
+    let sandbox = with_reopener();
+    for (way, sink) in
+        ["copy", "thread", "own", "empty", "read"].into_iter().flat_map(|way| [">", ">>"].map(|it| (way, it)))
+    {
+        for machines in ["", REMOTE] {
+            let run = |run: &str| {
+                format!("echo heading > out; {run} ./reopener {way} {sink} out 2>&1; grep -av '^ready' out")
+            };
+            let [native, job] = ["", &format!("./lockclock run {machines} {RESTART} --")]
+                .map(|it| remote_shell(&sandbox, &run(it)).finish().success());
+            assert_eq!(job, native, "{way} {sink} {machines}");
+        }
+    }
+}
+
+#[test]
+fn and_keeps_them_though_mains_node_dies() {
+    let sandbox = with_reopener();
+    sandbox.shell("./reopener rest > native; touch hold").finish().success();
+    let options = format!("{RESTART} --checkpoint-every 200ms --name {}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./reopener rest > out"));
+    job.eventually("a checkpoint", || {
+        fs::read_to_string(sandbox.path("out")).ok().filter(|it| it.ends_with("resting\n"))
+    });
+    assert_outlives_mains_node(&sandbox, job);
+}
+
+#[test]
+fn what_a_stand_in_cannot_do_stops_the_job() {
+    let sandbox = with_reopener();
+    for (way, words) in [("flock", "for a lock"), ("lockf", "for a lock"), ("read-long", "read /dev/stdout")]
+    {
+        let finished = sandbox
+            .shell(&format!("./lockclock run {RESTART} --count-main -- ./reopener {way} > out"))
+            .finish();
+        assert!(finished.status.code() == Some(70) && finished.stderr.contains(words), "{way}: {finished:?}");
+    }
 }
 
 #[test]

@@ -623,6 +623,21 @@ fn a_used_folder_is_refused_though_a_machine_fails_as_the_job_forms() {
 }
 
 #[test]
+fn one_command_starts_a_job_and_resumes_it_but_never_replaces_a_checkpoint() {
+    let job = Stoppable::new("20");
+    let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --resume=if-any"));
+    signal(running.pid(), Signal::TERM);
+    assert_eq!(running.finish().status.code(), Some(143));
+    job.shell("cp -a data whole; rm -r data/machine-[01] data/machine-2/heritage");
+    assert!(job.start("--resume=if-any").finish().failure().contains("lost or damaged"));
+    job.shell("rm -r data; mv whole data; rm -r data/machine-0; touch go");
+    let finished = job.start("--resume=if-any").finish();
+    assert!(finished.stderr.contains("going back to checkpoint"), "{finished:?}");
+    finished.success();
+    job.shell("diff -r native cluster");
+}
+
+#[test]
 fn a_job_is_not_resumed_if_the_first_machines_command_lacks_the_option() {
     let job = Stoppable::stopped("20");
     job.sandbox.write_key("key", format!("the key of {}", job.sandbox.job_name()));

@@ -24,6 +24,17 @@ fn every_saved_write_survives_the_death_of_all_and_the_harm_of_one_disk() {
 }
 
 #[test]
+fn one_command_serves_the_first_run_and_the_next() {
+    let bank = Bank::new();
+    for total in [30, 60] {
+        bank.run("--resume=if-any --ranks 3", "work 10").success();
+        assert_eq!(bank.count(""), total);
+    }
+    bank.shell("rm -r data/node-[01]");
+    assert!(bank.run("--resume=if-any --ranks 3", "work 10").failure().contains("too few good disks"));
+}
+
+#[test]
 fn an_unfinished_section_is_gone_and_its_lock_is_free() {
     let bank = Bank::used();
     let job = bank.start("--resume --ranks 3", "hold");

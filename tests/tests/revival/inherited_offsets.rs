@@ -50,7 +50,7 @@ fn machines(sandbox: &Sandbox, checkpoints: &str) -> impl Fn(u32, &str) -> Runni
     let claim = std::net::TcpListener::bind("127.0.37.9:0").unwrap();
     move |index, script| {
         let hosts = format!("127.0.37.1,127.0.37.2,127.0.37.3 --port {}", claim.local_addr().unwrap().port());
-        let options = format!("--host-index {index} --key-file key --name {name} {checkpoints}");
+        let options = format!("--host-index {index} --rejoin --key-file key --name {name} {checkpoints}");
         let run = format!("./lockclock run --hosts {hosts} {options} --on-failure restart -- ./relapses");
         sandbox.shell(&script.replace("RUN", &run))
     }

@@ -1,7 +1,7 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
 use super::pipeline::{PipedFile, written_file};
-use super::shape::{Shape, is_one_place};
+use super::shape::Shape;
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
@@ -27,8 +27,7 @@ pub struct Ends {
     pub is_indirect: bool,
     /// With `--data`: that file, if a pipeline on this machine leads to it.
     pub piped_file: Option<PipedFile>,
-    /// How its own output is, if that is a file. One that takes errors too is a log until the program seeks, since those wait
-    /// for no checkpoint.
+    /// How its own output is, if that is a file.
     pub output_shape: Option<Shape>,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,
@@ -63,15 +62,11 @@ impl Ends {
             written_file(printer.map_or("self".into(), |pid| pid.to_string()), 1).unzip();
         let is_indirect = is_piped && output_file.is_none();
         let sources = [std::process::id()].into_iter().chain(printer);
-        let mut output_shape = Shape::own_with_tail();
-        if let Some(shape) = output_shape.as_mut().filter(|it| !it.is_log && is_one_place()) {
-            (shape.is_log, shape.is_made_log) = (true, true);
-        }
         Self {
             output_file,
             is_indirect,
             piped_file: sources.filter(|_| is_indirect && adjourns).find_map(PipedFile::after),
-            output_shape,
+            output_shape: Shape::own(),
             is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),

@@ -4,7 +4,6 @@
 //! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`,
 //! and perhaps a `profile` and a `trace`.
 
-mod circumstances;
 pub mod cluster;
 mod dismissals;
 mod ends;
@@ -59,7 +58,6 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     logging::start("launcher".into())?;
     let file = ReportFile::prepare(options)?;
     launch(options, program, file.clone()).inspect_err(|error| {
-        record::note_failure();
         let ending =
             Ending { status: terminal::status_for(error).into(), reason: Some(format!("{error:#}")) };
         let outcome = Outcome { ending, picture: None, has_left: false };
@@ -109,7 +107,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         await_predecessor(&setting)?;
     }
     if let Role::Member(machine) = setting.cluster.role {
-        setting.standing = rejoining::await_turn(&setting, machine)?;
+        setting.standing = rejoining::await_turn(&setting, machine, options.rejoin)?;
     }
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let mut outcome = if setting.checkpoints.is_some() {
@@ -118,6 +116,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     } else {
         supervise(&setting, &report, options.quiet)
     }?;
+    rejoining::wait_if_early(&outcome.ending)?;
     nodes::console::admit_loss(&mut outcome.ending);
     if !outcome.has_left {
         turn.end();

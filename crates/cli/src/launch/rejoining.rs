@@ -1,27 +1,24 @@
-//! With `--host-index`: tells a command that is run again, to rejoin its job, from the next command of a loop.
+//! With `--host-index`: only a command with `--rejoin` joins a job that is running. Any other waits for that job's end, to begin the next.
 //!
-//! Their arguments may be the same to the letter. So each command records its [`Circumstances`], and removes that
-//! record when it has seen its job's end. One that finds a record of other circumstances belongs to a later job, and waits until
-//! the other machines have finished the one that this machine has left. If that one had not formed, its [`Standing`] ends it.
-//!
-//! Why it is safe. A job takes in no command that has not asked to join, and a waiting command only listens and enquires.
+//! Why it is safe. Such a command's nodes and warden refuse a place in a job that they have not founded, and a waiting command only
+//! listens and enquires. Its [`Record`] spares it that first try, and gives it its [`Standing`] towards a job that has not formed.
 
-use super::circumstances::Circumstances;
-use super::record::Record;
+use super::record::{self, Record};
 use super::setting::Setting;
 use super::{restart, turns};
 use crate::terminal::say;
 use crate::threads;
 use anyhow::Context;
 use lockclock_node::enquiry::Enquiry;
-use lockclock_node::standing::{Answer, Rewritten, Standing};
+use lockclock_node::standing::Standing;
 use lockclock_protocol::Slot;
+use lockclock_protocol::job::Ending;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::time::{Duration, Instant, SystemTime};
+use std::{env, thread};
 
 /// The time between two enquiries, and the longest that a connection may take.
 const GAP: Duration = Duration::from_millis(500);
@@ -30,63 +27,58 @@ const GAP: Duration = Duration::from_millis(500);
 const QUIET_IF_FORMING: Duration = Duration::from_secs(2);
 const QUIET: Duration = Duration::from_secs(30);
 
-/// Asks the other machines once.
-type Enquirer = Box<dyn FnMut() -> io::Result<Vec<Answer>>>;
+const WAITING: &str = "the job runs without this machine, so this command waits for its end, to begin the next; \
+    with --rejoin it would join";
+
+/// Asks the other machines once. Each answer says whether one of them is in a job that has formed.
+type Enquirer = Box<dyn FnMut() -> io::Result<Vec<bool>>>;
 
 /// Returns when this command may take `machine`'s place.
-pub fn await_turn(setting: &Setting, machine: u16) -> anyhow::Result<Standing> {
+pub fn await_turn(setting: &Setting, machine: u16, rejoins: bool) -> anyhow::Result<Standing> {
     let name = format!("member{:016x}", turns::key_of(&(setting.plan()?.identity, machine)));
     let warn = |error: io::Error| {
         say(format_args!(
             "cannot keep a record in /tmp ({error}); in a loop of jobs, give each its own --name"
         ))
     };
-    let Ok(path) = turns::own_folder(true).map(|it| it.join(name)).map_err(warn) else {
-        return Ok(Standing::default());
+    let Ok(folder) = turns::own_folder(true).map_err(warn) else {
+        return Ok(if rejoins { Standing::Any } else { Standing::After(0) });
     };
-    let mut last = Record::read(&path);
-    let mut own = last
-        .take_if(|it| it.is_own())
-        .unwrap_or_else(|| Record::after(last.as_ref(), Circumstances::own(setting)));
-    let why = |rewritten: &Rewritten| {
-        own.circumstances.forget_changed_files();
-        let difference = own
-            .circumstances
-            .differences(&last.as_ref()?.circumstances)
-            .into_iter()
-            .find(|it| !rewritten.contains(it))?;
-        Some(format!(
-            "this machine has left a job that still runs, and {difference} is not as it was then. So this command waits \
-             for that job's end, to begin the next; to rejoin instead, remove {} and run it again",
-            path.display()
-        ))
-    };
-    let has_listened = await_end(setting, machine, why)?;
-    let standing = own.standing();
-    if own.keep(path.clone()).map_err(warn).is_err() && has_listened {
-        fs::remove_file(path)?;
-    }
-    if has_listened {
+    let last = Record::open(folder.join(name));
+    if !rejoins && matches!(last, Some(Record::Running)) && await_end(setting, machine)? {
         // Only that closes the port at which it has listened.
-        let mut words = env::args_os();
-        let error =
-            Command::new(env::current_exe()?).arg0(words.next().unwrap_or_default()).args(words).exec();
-        return Err(error).context("cannot begin the next job");
+        record::remove()?;
+        return Err(run_anew());
     }
-    Ok(standing)
+    let unformed = last.map_or(0, Record::unformed);
+    // A second try stands for the command before it.
+    let count = if rejoins { unformed.max(1) } else { unformed + 1 };
+    Record::Forming(SystemTime::now(), count).write().unwrap_or_else(warn);
+    Ok(if rejoins { Standing::Any } else { Standing::After(unformed) })
 }
 
-/// Waits until no job runs at this one's ports, or there is no reason `why` any more. Tells whether it has had to listen there.
-fn await_end(
-    setting: &Setting,
-    machine: u16,
-    mut why: impl FnMut(&Rewritten) -> Option<String>,
-) -> anyhow::Result<bool> {
+/// If this command has ended since it has found its job running, runs it anew, to wait for that job's end.
+pub fn wait_if_early(ending: &Ending) -> anyhow::Result<()> {
+    if ending.reason.as_deref() != Some(Ending::RUNS_ALREADY) {
+        return Ok(());
+    }
+    Record::Running.write().context("cannot wait for that job's end without a record in /tmp")?;
+    Err(run_anew())
+}
+
+fn run_anew() -> anyhow::Error {
+    let mut words = env::args_os();
+    let exec = |path| Command::new(path).arg0(words.next().unwrap_or_default()).args(words).exec();
+    anyhow::Error::new(env::current_exe().map_or_else(|error| error, exec))
+        .context("cannot begin the next job")
+}
+
+/// Waits until no job runs at this one's ports. Tells whether it has had to listen there.
+fn await_end(setting: &Setting, machine: u16) -> anyhow::Result<bool> {
     let others = setting.others_addresses()?;
     let (mut enquirer, mut has_remarked) = (None::<Enquirer>, false);
     let (mut last_running, mut is_next_forming) = (Instant::now(), false);
-    let mut rewritten = Rewritten::new();
-    while why(&rewritten).is_some() {
+    loop {
         let knocks = knock(&others);
         // A job that this machine cannot reach may be running.
         let reaches_half = 2 * knocks.iter().flatten().count() >= others.len();
@@ -94,7 +86,7 @@ fn await_end(
         if reaches_half && (is_quiet && enquirer.is_some() || !knocks.contains(&Some(true))) {
             return Ok(enquirer.is_some());
         }
-        let answers = match &mut enquirer {
+        let formed = match &mut enquirer {
             Some(enquire) => enquire()?,
             None => {
                 match listen(setting, machine)? {
@@ -106,24 +98,16 @@ fn await_end(
                 continue;
             }
         };
-        let mut formed = Vec::new();
-        for answer in answers {
-            match answer {
-                Answer::Formed(is_so) => formed.push(is_so),
-                Answer::Rewritten(files) => rewritten.extend(files),
-            }
-        }
         is_next_forming |= formed.contains(&false);
         if formed.contains(&true) {
             (last_running, is_next_forming) = (Instant::now(), false);
             if !std::mem::replace(&mut has_remarked, true) {
-                why(&rewritten).into_iter().for_each(say);
+                say(WAITING);
             }
         } else if is_quiet && !std::mem::replace(&mut has_remarked, true) {
             say("waiting to reach the other machines, which may still run the job that this one has left");
         }
     }
-    Ok(enquirer.is_some())
 }
 
 /// For each address, whether anything listens there, if its machine answers.

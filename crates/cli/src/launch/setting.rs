@@ -3,7 +3,7 @@
 use super::cluster::{Cluster, Role};
 use super::ends::Ends;
 use super::ports::Claim;
-use crate::options::{OnFailure, RunOptions};
+use crate::options::{OnFailure, Resume, RunOptions};
 use crate::terminal::BadOption;
 use anyhow::{Context, anyhow, ensure};
 use lockclock_marking::policy::Policy;
@@ -29,6 +29,9 @@ pub struct Checkpoints {
     pub every: Option<Duration>,
     /// Whether a program that the job has run may be run again.
     pub reruns_children: bool,
+    /// Whether to resume from before a signal, and from which byte of the output.
+    pub wants_earlier: bool,
+    pub print_from: Option<u64>,
 }
 
 /// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
@@ -101,7 +104,11 @@ impl Setting {
         let name = Self::name_of(options, program)?;
         let (port, mtu) = (options.port, options.mtu.map(usize::from));
         let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
-        let data = path.map(|path| Data { path, resume: options.resume });
+        let data = path.map(|path| Data {
+            path,
+            resume: options.resume.is_some(),
+            may_be_new: options.resume == Some(Resume::IfAny),
+        });
         ensure!(
             options.link.is_none() || cluster.role == Role::Emulating,
             BadOption(anyhow!(
@@ -120,6 +127,8 @@ impl Setting {
             checkpoints: (options.on_failure == OnFailure::Restart).then_some(Checkpoints {
                 every: options.checkpoint_every,
                 reruns_children: options.rerun_children,
+                wants_earlier: options.resume == Some(Resume::BeforeSignal),
+                print_from: options.print_from,
             }),
             tags_output: options.tag_output,
             is_remote: matches!(cluster.role, Role::Head | Role::Task(_)),
@@ -187,7 +196,7 @@ impl Setting {
                 Some((_, addresses)) => addresses.clone(),
                 None => self.cluster.addresses(self.job.nodes_per_host, port)?,
             },
-            standing: if incarnation.is_none() { self.standing.clone() } else { Standing::default() },
+            standing: if incarnation.is_none() { self.standing } else { Standing::default() },
             mtu: self.mtu,
             link: self.link.clone(),
             bind: self.bind,

@@ -12,42 +12,40 @@ use std::os::unix::fs::FileExt;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shape {
     pub length: u64,
-    /// It is only appended to, and perhaps by others too.
-    pub is_log: bool,
-    /// It is that only until the program seeks.
-    pub is_made_log: bool,
+    /// It is open for appending.
+    pub appends: bool,
+    /// Its offsets are not the file's, so nothing but appending can be passed on.
+    pub is_elsewhere: bool,
     /// What it has of its last piece, if that is known. The program may overwrite it.
     pub tail: Option<ByteBuf>,
 }
 
 impl Shape {
-    /// That of a machine which does not run `main`, and so knows no offsets.
-    pub const ELSEWHERE: Self = Self { length: 0, is_log: true, is_made_log: false, tail: None };
+    /// That of a machine which does not run `main`, and so knows no offsets. It is not empty, so that it shows being emptied.
+    pub fn elsewhere() -> Self {
+        const FILLER: &[u8] = b"\x01the output of other machines\n";
+        Self {
+            length: FILLER.len() as u64,
+            appends: true,
+            is_elsewhere: true,
+            tail: Some(FILLER.to_vec().into()),
+        }
+    }
 
     /// That of this process's standard output, if it is a file that is written at its end.
     pub fn own() -> Option<Self> {
         let length = std::fs::metadata("/proc/self/fd/1").ok().filter(|it| it.is_file())?.len();
-        let is_log = rustix::fs::fcntl_getfl(io::stdout()).ok()?.contains(OFlags::APPEND);
-        (is_log || rustix::fs::tell(io::stdout()).ok()? >= length).then_some(Self {
-            length,
-            is_log,
-            is_made_log: false,
-            tail: None,
-        })
-    }
-
-    /// The same with its tail, unless it is a log or cannot be read.
-    pub fn own_with_tail() -> Option<Self> {
-        let shape = Self::own()?;
-        let read = || {
-            let mut tail = vec![0; (shape.length % PIECE_BYTES) as usize];
+        let appends = rustix::fs::fcntl_getfl(io::stdout()).ok()?.contains(OFlags::APPEND);
+        let read_tail = || {
+            let mut tail = vec![0; (length % PIECE_BYTES) as usize];
             if !tail.is_empty() {
-                let start = shape.length - tail.len() as u64;
+                let start = length - tail.len() as u64;
                 File::open("/proc/self/fd/1").ok()?.read_exact_at(&mut tail, start).ok()?;
             }
             Some(tail.into())
         };
-        Some(Self { tail: if shape.is_log { None } else { read() }, ..shape })
+        let is_at_end = appends || rustix::fs::tell(io::stdout()).ok()? >= length;
+        is_at_end.then(|| Self { length, appends, is_elsewhere: false, tail: read_tail() })
     }
 }
 

@@ -97,7 +97,6 @@ pub struct Daemon<'a> {
     shunned: BTreeSet<Slot>,
     /// Nodes whose commands may be a turn behind this one's. It takes no part in forming the job while there are any.
     doubted: BTreeSet<Slot>,
-    rewritten: crate::standing::Rewritten,
 }
 
 impl<'a> Daemon<'a> {
@@ -115,8 +114,11 @@ impl<'a> Daemon<'a> {
         let boot = u64::from_le_bytes(random());
         let mut node =
             Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now());
+        if plan.standing != crate::standing::Standing::Any {
+            node.only_found();
+        }
         if let Some(data) = &plan.data {
-            node = node.with_disk(data.resume, boot);
+            node = node.with_disk(data.resume, data.may_be_new, boot);
         }
         Self {
             slot,
@@ -124,7 +126,7 @@ impl<'a> Daemon<'a> {
             last_update: None,
             doubted: (0..plan.job.slots())
                 .map(Slot)
-                .filter(|&it| it != slot && !plan.standing.outgrown.is_empty())
+                .filter(|&it| it != slot && plan.standing.is_ahead())
                 .collect(),
             gauge: Gauge::of_node(&plan, &image_path),
             plan,
@@ -145,7 +147,6 @@ impl<'a> Daemon<'a> {
             chore: None,
             chores: Chores::default(),
             shunned: BTreeSet::new(),
-            rewritten: BTreeSet::new(),
         }
     }
 
@@ -546,7 +547,6 @@ impl<'a> Daemon<'a> {
             match order {
                 Order::Survey { round, others } => self.survey(round, &others),
                 Order::Stop(ending) => self.stop(ending),
-                Order::Rewritten(files) => self.rewritten = files,
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::GiveUp(ending) => self.stop_as(None, ending),
                 Order::Chore(chore) => self.chore = Some(chore),

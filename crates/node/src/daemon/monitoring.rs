@@ -52,9 +52,6 @@ impl Daemon<'_> {
     pub(super) fn handle_out_of_band(&mut self, from: Slot, out_of_band: OutOfBand) {
         match out_of_band {
             OutOfBand::Ask(round) => {
-                if !self.rewritten.is_empty() {
-                    self.send_out_of_band(from, &OutOfBand::Rewritten(self.rewritten.clone()));
-                }
                 self.send_out_of_band(from, &OutOfBand::Tell(self.snapshot(Some(round)), None))
             }
             OutOfBand::Tell(snapshot, update) if snapshot.slot == from => {
@@ -65,18 +62,18 @@ impl Daemon<'_> {
                 }
                 self.launcher.tell(Notice::Snapshot(snapshot));
             }
-            OutOfBand::Tell(..) | OutOfBand::Rewritten(_) => {}
+            OutOfBand::Tell(..) => {}
             OutOfBand::Profile(update) => self.launcher.tell(Notice::Profile(update)),
-            OutOfBand::Outgrown(theirs) => {
-                match self.plan.standing.is_behind(self.plan.job.machine_of(from).0, &theirs) {
-                    None => self.send_out_of_band(from, &OutOfBand::InStep),
-                    // It tells nobody, since the others may have begun the next job by now.
-                    Some(why) if self.phase == Phase::Running && self.node.view().is_none() => {
-                        self.leave(format!("gave up: {why}"))
-                    }
-                    Some(_) => {}
+            // It tells nobody, since the others may have begun the next job by now.
+            OutOfBand::Standing(theirs)
+                if self.plan.standing.is_behind(theirs) && self.node.view().is_none() =>
+            {
+                if self.phase == Phase::Running {
+                    let why = crate::standing::overtaken_by(self.plan.job.machine_of(from).0);
+                    self.leave(format!("gave up: {why}"));
                 }
             }
+            OutOfBand::Standing(_) => self.send_out_of_band(from, &OutOfBand::InStep),
             OutOfBand::InStep => _ = self.doubted.remove(&from),
             // A node that has been dropped, or cannot get back in, has no say over a running job.
             OutOfBand::Stop(sender, ending) => {
@@ -101,7 +98,7 @@ impl Daemon<'_> {
 
     /// This takes the place of each request to join, and so is repeated as those are.
     pub(super) fn ask_doubted(&mut self) {
-        let question = OutOfBand::Outgrown(self.plan.standing.outgrown.clone());
+        let question = OutOfBand::Standing(self.plan.standing);
         self.doubted.clone().into_iter().for_each(|other| self.send_out_of_band(other, &question));
     }
 

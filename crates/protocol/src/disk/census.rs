@@ -25,6 +25,7 @@ const UNBEGUN: Epoch = Epoch(0);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
     resume: bool,
+    may_be_new: bool,
     lineage: Option<Lineage>,
     damage: Option<String>,
     standing: Metadata,
@@ -62,7 +63,7 @@ pub enum Refusal {
     )]
     Used(String),
     #[error(
-        "there is nothing to resume: the data folders hold no saved job; check --data, or leave out --resume"
+        "there is nothing to resume: the data folders hold no saved job; check --data, leave out --resume, or give --resume=if-any"
     )]
     Nothing,
     #[error(
@@ -89,11 +90,17 @@ pub enum Refusal {
 }
 
 impl Inventory {
+    /// The same, for a job that `may_be_new` if no disk has been used.
+    pub(crate) fn or_new(self, may_be_new: bool) -> Self {
+        Self { may_be_new, ..self }
+    }
+
     pub(crate) fn of(image: &Image, resume: bool) -> Self {
         let release_batch = |kept: &super::Kept| (Seq(kept.seq.0 - kept.recent.len() as u64), kept.seq);
         let registry = image.whole.get(&ShardId::REGISTRY).map(|kept| &kept.store.registry);
         Self {
             resume,
+            may_be_new: false,
             lineage: image.lineage,
             damage: image.damage.clone(),
             standing: image.standing.clone(),
@@ -125,11 +132,11 @@ impl Census<'_> {
         if self.disks.iter().any(|disk| disk.resume != self.disks[0].resume) {
             return Err(Refusal::Disagreement);
         }
-        if self.disks[0].resume {
-            return self.resume(nonce);
-        }
         // Nothing is confirmed until every disk has its label, so a first start that failed before that has left nothing.
-        if let Some(used) = self.machines(|disk| disk.standing.label.is_some() || disk.damage.is_some()) {
+        let used = self.machines(|disk| disk.standing.label.is_some() || disk.damage.is_some());
+        if self.disks[0].resume && (used.is_some() || !self.disks.iter().all(|disk| disk.may_be_new)) {
+            return self.resume(nonce);
+        } else if let Some(used) = used {
             return Err(Refusal::Used(used));
         }
         let run = Run::first(nonce);

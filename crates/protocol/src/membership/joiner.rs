@@ -11,7 +11,7 @@ use super::configuration::Formation;
 use super::control_message::{ControlMessage, JoinRequest, ViewChanges};
 use super::step::Step;
 use super::timing::FORMATION_PATIENCE;
-use crate::types::job::Job;
+use crate::types::job::{Ending, Job};
 use crate::{NodeId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub enum Entry {
 #[derive(Debug, Default)]
 pub struct Joiner {
     boot: u64,
+    /// It is to be a founder, or no member at all.
+    pub only_founds: bool,
     promise: Option<Formation>,
     /// The formation that made the job, once it has been seen to run.
     running: Option<Formation>,
@@ -108,6 +110,10 @@ impl Joiner {
                 debug!("promised to join the job that slot 0 is forming");
                 self.promise = Some(formation);
                 self.request_to_join(from, step);
+            }
+            // It has told of no view change yet, so no slot has been open to it.
+            ControlMessage::Running(formation, _) if self.only_founds && self.promise != Some(formation) => {
+                return Some(Entry::Refused(Ending::RUNS_ALREADY.into()));
             }
             ControlMessage::Running(formation, news) => {
                 if self.running.replace(formation).is_none() {

@@ -49,6 +49,13 @@ impl Membership {
         Self { step, stage, transmits: VecDeque::new(), turns: VecDeque::new(), is_over: false }
     }
 
+    /// Keeps a new node out of a job that has formed without it.
+    pub fn only_found(&mut self) {
+        if let Stage::Joiner(joiner) = &mut self.stage {
+            joiner.only_founds = true;
+        }
+    }
+
     pub fn configuration(&self) -> &Configuration {
         &self.step.configuration
     }

@@ -116,8 +116,13 @@ impl Node {
 
     /// Makes a new node keep what it saves on disk. Either all nodes of a job do, or none.
     #[must_use]
-    pub fn with_disk(self, resume: bool, boot: u64) -> Self {
-        Self { data: Some(Data { resume, nonce: boot }), ..self }
+    pub fn with_disk(self, resume: bool, may_be_new: bool, boot: u64) -> Self {
+        Self { data: Some(Data { resume, may_be_new, nonce: boot }), ..self }
+    }
+
+    /// Keeps a new node out of a job that has formed without it.
+    pub fn only_found(&mut self) {
+        self.membership.only_found();
     }
 
     /// Takes a packet that the process in `from` is known to have sent.

@@ -31,6 +31,8 @@ pub type Opened = Result<BTreeMap<ShardId, Kept>, String>;
 pub struct Data {
     /// Whether the job has `--resume`.
     pub resume: bool,
+    /// Whether that is `--resume=if-any`.
+    pub may_be_new: bool,
     /// Differs for each start.
     pub nonce: u64,
 }
@@ -65,7 +67,7 @@ impl Startup {
 
     pub fn handle_image(&mut self, image: Box<Image>, cx: &mut Context) {
         if cx.is_founder() {
-            let inventory = Box::new(Inventory::of(&image, self.data.resume));
+            let inventory = Box::new(Inventory::of(&image, self.data.resume).or_new(self.data.may_be_new));
             cx.send(COUNTER, Message::Disk(DiskMessage::Inventory(inventory)));
         }
         self.image = Some(image);

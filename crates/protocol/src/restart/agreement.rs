@@ -55,12 +55,21 @@ pub struct Beat {
     shown: u64,
     /// The warden whose output goes through a filter that may still have some of those.
     filtered_at: Option<Peer>,
+    /// So many of those may have been shown twice.
+    repeats: u64,
     ending: Option<Ending>,
     /// Raft's messages for the receiver.
     election: Vec<Vec<u8>>,
 }
 
 impl Beat {
+    /// Whether it tells of a job that goes on, and of which `peer` is no member.
+    pub fn runs_without(&self, peer: Peer) -> bool {
+        self.ending.is_none()
+            && !self.is_stranded
+            && self.current.as_ref().is_some_and(|it| it.place_of(peer).is_none())
+    }
+
     /// The number of the incarnation in which it was sent.
     pub fn incarnation(&self) -> Option<u32> {
         self.name.map(|(_, number)| number)
@@ -160,6 +169,11 @@ impl Agreement {
         }
     }
 
+    /// The count of the bytes of output that may have been shown twice.
+    pub(super) fn repeats(&mut self) -> &mut u64 {
+        &mut self.own.repeats
+    }
+
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { promise, name, vote, nomination, shown, ending, .. } = &self.own;
@@ -239,6 +253,7 @@ impl Agreement {
         }
         if beat.name.is_some() && self.current.is_some() {
             self.note_filtered(beat.shown, beat.filtered_at);
+            self.own.repeats = self.own.repeats.max(beat.repeats);
             beat.ending.iter().for_each(|ending| self.end(ending.clone()));
         }
         self.note_lapses(&beat, now);

@@ -58,6 +58,8 @@ pub struct Rules<'a> {
     pub builds: Option<[u8; 32]>,
     /// Whether it has `--resume`.
     pub is_resuming: bool,
+    /// If so, what the user has said besides.
+    pub wishes: Wishes<'a>,
     /// Whether all output goes through one command, which drops what it has seen before.
     pub has_head: bool,
     /// Whether the SIGTERM that stops the job may cut its output off further on, where no write would fail.
@@ -68,6 +70,17 @@ pub struct Rules<'a> {
     pub output_file: Option<super::Destination<'a>>,
     /// Whether the same command would empty that file, or may empty one that is hidden.
     pub empties_output: bool,
+}
+
+/// What only the user of a job that resumes can know.
+#[derive(Clone, Copy, Default)]
+pub struct Wishes<'a> {
+    /// The folder of `--data`.
+    pub folder: Option<&'a std::path::Path>,
+    /// It is to begin from before a signal.
+    pub wants_earlier: bool,
+    /// The reader has so many bytes of its output.
+    pub print_from: Option<u64>,
 }
 
 impl Rules<'_> {
@@ -88,6 +101,8 @@ pub enum Remark<'a> {
     FewerCopies,
     /// So many of the next bytes of output may have been shown before.
     MayRepeat(u64),
+    /// The program has failed, and a checkpoint from before this signal has been kept too.
+    HasEarlier(i32),
     /// So many bytes of output are left for the job that resumes.
     KeepsOutput(u64),
     /// The job that is resumed had had more standard input than has come yet.
@@ -119,6 +134,11 @@ pub trait Driver {
 
     /// How messages name a member.
     fn host(&self, peer: Peer) -> &str;
+
+    /// These bytes of the file that takes the output, if that can be read here.
+    fn read_output_file(&self, _bytes: std::ops::Range<u64>) -> Option<Vec<u8>> {
+        None
+    }
 
     /// The time since the warden began.
     fn now(&self) -> Duration;

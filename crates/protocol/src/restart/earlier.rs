@@ -1,25 +1,21 @@
 //! With `--data`, the checkpoint from before a user's signal stays on disk beside the later ones.
 //!
-//! Those may have a program that is tidying up in answer, and that would only end again if it were resumed. Nothing tells that from
-//! one which goes on, until it ends. If it then fails, the job is resumed from the earlier checkpoint.
+//! Those may have a program that is tidying up in answer, and that would only end again if it were resumed. Only its user can tell
+//! that from one which goes on, and says so by `--resume=before-signal`.
 //!
 //! Why it is safe. Its undo log is the one that it would have if all later checkpoints had been put off, less what has been undone.
 //! A warden offers it only if it has its shares, and the later one is chosen if any warden offers that. Neither is removed until
 //! the job's files have been verified against the other.
 
 use super::{CheckpointId, Copies, Heritage, Manifest, Record, ShareId, UndoLog};
-use crate::job::Ending;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, SystemTime};
 
 const SIGINT: i32 = 2;
 /// It is given up when its log has so many times the bytes of the largest that any one checkpoint has had, and so many more.
 const MOST_LOGS: u64 = 4;
 const SLACK_BYTES: u64 = 16 << 20;
 const RECORD_BYTES: u64 = 256;
-/// So much work after a Ctrl-C is done again at once. Any other is only if the program has failed in the same way when it was resumed.
-const LITTLE_WORK: Duration = Duration::from_secs(3600);
 
 /// Such a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,12 +24,10 @@ pub struct Earlier {
     /// Up to the last checkpoint, without the records that outlast that.
     pub(super) undo: UndoLog,
     signal: i32,
-    /// The first checkpoint to follow that, and when it was taken.
-    successor: (CheckpointId, Option<SystemTime>),
+    /// The first checkpoint to follow that.
+    successor: CheckpointId,
     /// The bytes of its log, and of the largest part.
     bytes: [u64; 2],
-    /// The program's status at its last two failures.
-    failures: [i32; 2],
 }
 
 impl std::fmt::Debug for Earlier {
@@ -105,7 +99,7 @@ impl Heritage {
     /// same command, whose user may only be growing impatient.
     fn new_signal(&self, next: Option<CheckpointId>) -> Option<i32> {
         let interrupted = |signal| {
-            self.earlier().filter(|it| [SIGINT, signal].contains(&it.signal)).map(|it| it.successor.0.founder)
+            self.earlier().filter(|it| [SIGINT, signal].contains(&it.signal)).map(|it| it.successor.founder)
         };
         let signals = self.undo.outstanding_entries().iter().filter_map(|it| match *it {
             (interval, Record::Signalled(signal))
@@ -121,22 +115,12 @@ impl Heritage {
     /// Makes this the last checkpoint.
     pub(super) fn advance(&mut self, next: Manifest) {
         let earlier = match (&next.ending, self.new_signal(Some(next.id))) {
-            (Some(ending), _) => {
-                let earlier = self.earlier().filter(|_| next.fallback.is_some());
-                earlier.map(|it| Earlier { failures: [ending.status, it.failures[0]], ..it.clone() })
-            }
+            (Some(_), _) => self.earlier().filter(|_| next.fallback.is_some()).cloned(),
             (None, None) => self.earlier().and_then(|it| it.clone().continued(self, Some(next.id))),
             (None, Some(signal)) => {
-                let (output, rewrites, undo, bytes, failures) = Default::default();
+                let (output, rewrites, undo, bytes) = Default::default();
                 let manifest = Manifest { output, rewrites, ..self.manifest.clone() };
-                let new = Earlier {
-                    manifest,
-                    undo,
-                    signal,
-                    successor: (next.id, next.cost.taken),
-                    bytes,
-                    failures,
-                };
+                let new = Earlier { manifest, undo, signal, successor: next.id, bytes };
                 new.extended(self.undo.0.iter().filter(|it| it.0 < next.id))
             }
         };
@@ -146,32 +130,18 @@ impl Heritage {
         self.manifest = next;
     }
 
-    /// Whether this end may be the program's answer to a signal that has come before the last checkpoint.
-    pub(super) fn is_answer(&self, ending: &Ending) -> bool {
-        let is_own = !(129..=192).contains(&ending.status)
-            && (ending.status != Ending::FAILED || ending.reason.is_none());
-        self.earlier().is_some_and(|it| is_own || ending.status == 128 + it.signal)
-            && self.new_signal(None).is_none()
+    /// The signal from before which a checkpoint is kept besides the last.
+    pub(super) fn earlier_signal(&self) -> Option<i32> {
+        self.earlier().map(|it| it.signal)
     }
 
-    /// Whether a job that resumes is to begin from the earlier checkpoint, if it can.
-    pub fn prefers_earlier(&self) -> bool {
-        let (Some(ending), Some(last), Some(earlier)) =
-            (&self.manifest.ending, &self.manifest.fallback, self.earlier())
-        else {
-            return false;
-        };
-        let work =
-            last.cost.taken.zip(earlier.successor.1).and_then(|(end, start)| end.duration_since(start).ok());
-        self.is_answer(ending)
-            && (earlier.signal == SIGINT && work < Some(LITTLE_WORK)
-                || earlier.failures[0] == earlier.failures[1])
-            && !self.undo.outstanding().any(|it| matches!(it, Record::EarlierRefused))
+    /// Whether it is such a checkpoint, which has taken the place of the last.
+    pub(super) fn is_earlier(&self) -> bool {
+        self.undo.records().any(|it| matches!(it, Record::Forgetting(_)))
     }
 
-    /// What a job that resumes begins from, given the shares on this disk, and whether that is the earlier checkpoint.
-    pub(super) fn reopened(self, shares: &BTreeSet<ShareId>) -> (Self, bool) {
-        let prefers_earlier = self.prefers_earlier();
+    /// What a job that resumes begins from, given the shares on this disk.
+    pub(super) fn reopened(self, shares: &BTreeSet<ShareId>, wants_earlier: bool) -> Self {
         let mut last = Self { manifest: self.manifest.reopened(), ..self };
         let has_shares = |it: &&Earlier| {
             let mut held = shares.iter().filter(|id| id.0 == last.manifest.id);
@@ -179,11 +149,11 @@ impl Heritage {
                 || it.manifest.savers.len() == last.manifest.savers.len()
                     && held.all(|id| shares.contains(&(it.manifest.id, id.1)))
         };
-        let earlier = last.earlier().filter(|_| prefers_earlier).filter(has_shares);
+        let earlier = last.earlier().filter(|_| wants_earlier).filter(has_shares);
         let Some(Earlier { manifest, undo, signal, .. }) =
             earlier.and_then(|it| it.clone().continued(&last, None))
         else {
-            return (last, false);
+            return last;
         };
         last.undo.0.retain(|it| it.1.lasts() && !matches!(it.1, Record::Earlier(_)));
         last.undo.0.extend(undo.0);
@@ -192,6 +162,6 @@ impl Heritage {
             last.manifest;
         let manifest =
             Manifest { output, output_offset, unfinished, rewrites, filtered_at, output_file, ..manifest };
-        (Self { manifest, undo: last.undo }, true)
+        Self { manifest, undo: last.undo }
     }
 }

@@ -13,6 +13,7 @@ mod exposure;
 mod output;
 
 use super::cut::{deal_pages, is_consistent};
+use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
     Failure, HAS_ENDED, HAS_SEEN_SIGTERM, IS_TOO_LARGE, Lengths, Peer, Place, Record, Termination, Was,
@@ -131,16 +132,33 @@ impl<D: Driver> Initiator<'_, D> {
             0 => term.stop(what),
             _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
         };
+        let wishes = term.rules().wishes;
+        if let Some(folder) = wishes.folder.filter(|_| incarnation.obstacle.as_deref() == Some(NO_CHECKPOINT))
+        {
+            return Err(term.stop(format!(
+                "there is nothing to resume: no machine has a checkpoint in {}; check --data, or give --resume=if-any",
+                folder.display()
+            )));
+        }
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
         let reports = self.ask(Order::Inspect).await?.map_err(stop)?;
         self.compare_builds(&reports).map_err(stop)?;
         let has_parted = reports.iter().any(|it| it.has_parted);
+        let has_begun = reports.iter().any(|it| it.has_begun);
         let unmade = reports.into_iter().flat_map(|it| it.unmade);
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
+        let has_last = term.change(|state| state.heritage.iter().all(|it| !it.is_earlier()))?;
+        if wishes.wants_earlier && has_last && self.manifest.id.founder != incarnation.founder.boot {
+            return Err(term.stop(
+                "--data has no checkpoint from before a signal; plain --resume takes the last".into(),
+            ));
+        }
         self.check_filter()?;
+        self.settle_resumed_output(has_begun)?;
+        self.settle_lost_output()?;
         match self.ask(Order::Verify(unmade.collect())).await? {
             // Only now is it known that no other machine has the leavers' files. Nothing has been changed since they left.
             Err(what) if has_parted => {
@@ -179,6 +197,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.announce(&cause)?;
         }
         self.follow_output()?;
+        term.change(|state| state.outlet.is_open = true)?;
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
             if matches!(order, Order::Go) && self.is_in_section()? {
@@ -258,11 +277,6 @@ impl<D: Driver> Initiator<'_, D> {
         }
         if term.incarnation().lacks_copies(rules.job.copies.into()) {
             term.say(Remark::FewerCopies);
-        }
-        let shown = term.change(|state| state.agreement.shown())?;
-        let doubtful = unshown(manifest.due_output(), manifest.output_offset, shown).len() as u64;
-        if doubtful > 0 && (rules.is_resuming || !rules.has_head && term.incarnation().has_lost()) {
-            term.say(Remark::MayRepeat(doubtful));
         }
         Ok(())
     }
@@ -347,10 +361,11 @@ impl<D: Driver> Initiator<'_, D> {
         term.change(|state| state.agreement.note_shown(output_offset))?;
         let rest = unshown(output, output_offset, term.change(|state| state.agreement.shown())?);
         let end = output_offset + output.len() as u64;
+        term.change(|state| state.outlet.offer(if rest.is_empty() { 0 } else { end }))?;
         term.show(end - rest.len() as u64, rest);
         term.until(|state| match state.agreement.shown() >= end {
             true => Some(Some(end)),
-            false => state.is_output_cut.then_some(None),
+            false => state.outlet.is_cut().then_some(None),
         })
         .await
     }
@@ -377,6 +392,12 @@ impl<D: Driver> Initiator<'_, D> {
         let rest = unshown(&self.manifest.output, self.manifest.output_offset, end).to_vec();
         (self.manifest.output_offset, self.manifest.output) = (end, Arc::new(rest.into()));
         let Some(ending) = self.manifest.ending.clone() else { return Ok(()) };
+        let ending = match term.change(|state| *state.agreement.repeats())? {
+            bytes @ 1.. if ending.status == 0 => Ending::failed(format!(
+                "the program has ended with 0, but up to {bytes} bytes of its output may have come twice"
+            )),
+            _ => ending,
+        };
         term.change(|state| state.agreement.end(ending)).and(Err(Over))
     }
 
@@ -489,9 +510,11 @@ impl<D: Driver> Initiator<'_, D> {
         if is_resumable && self.news()?.1 {
             return self.adjourn().await;
         }
-        // Then the job that resumes must know of it.
-        let is_answer = term.change(|state| state.heritage.iter().any(|it| it.is_answer(&ending)))?;
-        if is_resumable && is_imposed(&ending) && !is_answer {
+        let signal = term.change(|state| state.heritage.as_ref()?.earlier_signal())?;
+        if let Some(signal) = signal.filter(|_| is_resumable && ending.status != 0) {
+            term.say(Remark::HasEarlier(signal));
+        }
+        if is_resumable && is_imposed(&ending) {
             let reason = ending.reason.map(|it| format!("{it}; --resume goes on from checkpoint {count}"));
             return term.change(|state| state.agreement.end(Ending { reason, ..ending }));
         }

@@ -99,6 +99,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         self.host.inspect(&heritage)?;
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
+        report.has_begun = self.term.change(|state| state.outlet.has_begun)?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
         report.builds = self.term.rules().builds;
         Ok(())
@@ -136,7 +137,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
         }
         term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
-        term.change(|state| state.offered_earlier = None)?;
+        term.change(|state| state.outlet.has_begun = true)?;
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }

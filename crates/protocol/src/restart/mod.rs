@@ -26,6 +26,7 @@ mod lapses;
 mod local_checkpoint;
 mod member;
 mod notes;
+mod outlet;
 mod output_file;
 mod past;
 mod premises;
@@ -48,6 +49,7 @@ pub use cut::{
 };
 pub use driver::{
     Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
+    Wishes,
 };
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
@@ -55,6 +57,7 @@ pub use lapses::beat_gap;
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
+pub use outlet::{Outlet, Showing};
 pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
 pub use premises::Premises;

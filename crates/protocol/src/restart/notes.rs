@@ -151,6 +151,8 @@ pub struct Report {
     pub unmade: Vec<Attempt>,
     /// As in [`State::has_parted`](super::State::has_parted).
     pub has_parted: bool,
+    /// Whether this command has recovered a checkpoint before, and so may have shown output.
+    pub has_begun: bool,
     /// The directories that it could not remove in going back.
     pub spared: Vec<Place>,
     /// The files that came back as copies, each with its old inode and its new.

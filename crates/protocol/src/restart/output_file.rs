@@ -5,9 +5,12 @@
 use super::Manifest;
 use serde::{Deserialize, Serialize};
 use std::ffi::{OsStr, OsString};
+use std::ops::Range;
 
 /// The most that is kept of the first line. Slurm passes on so much in one piece.
 const SAMPLE_BYTES: usize = 64;
+/// So much that others have written is searched for the output.
+const MOST_FOREIGN_BYTES: u64 = 16 << 20;
 
 /// The file that takes a command's output, as that command has found it.
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +95,33 @@ impl OutputFile {
         // That of another machine may be another file.
         let least = if self.is(destination) { self.start + shown.saturating_sub(self.offset) } else { 1 };
         self.name == destination.name && shown > self.offset && destination.length < least
+    }
+
+    /// How many bytes of the output that follows the `shown` ones `destination` has, if it is this file and proves that. `read` reads it.
+    pub(super) fn count_taken(
+        &self,
+        destination: Destination,
+        (shown, rest): (u64, &[u8]),
+        read: impl Fn(Range<u64>) -> Option<Vec<u8>>,
+    ) -> Option<u64> {
+        let least = Some(self.start + shown.checked_sub(self.offset)?).filter(|_| self.is(destination))?;
+        let surplus = destination.length.saturating_sub(least);
+        if surplus == 0 {
+            return Some(0);
+        }
+        // What others have written moves the output up, so the surplus may be the end of what had been shown.
+        let start = least.saturating_sub(surplus);
+        let bytes = (surplus <= rest.len() as u64 + MOST_FOREIGN_BYTES)
+            .then(|| read(start..destination.length))??;
+        let (before, surplus) = bytes.split_at((least - start) as usize);
+        let (count, first) = (surplus.len().min(rest.len()), &rest[..rest.len().min(SAMPLE_BYTES)]);
+        let first = first.split_inclusive(|&it| it == b'\n').next()?;
+        let may_begin = |at| surplus[at..].starts_with(first) || first.starts_with(&surplus[at..]);
+        if surplus[..count] == rest[..count] {
+            (!before.ends_with(&surplus[..count])).then_some(count as u64)
+        } else {
+            (!(0..surplus.len()).any(may_begin)).then_some(0)
+        }
     }
 
     /// Some bytes that it must have once so many have been `shown`, and an offset at or after which they lie.

@@ -3,6 +3,7 @@
 //! Why it is safe. A vote reports what is held here, and is cast only once the warden's part in the incarnation is
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
+use super::outlet::{Outlet, Showing};
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
 use super::{Attempt, Birth, CheckpointId, Record, ShareId, Shares, Termination};
 use crate::job::{Ending, Job};
@@ -26,8 +27,8 @@ pub struct State {
     pub(super) shares: Shares,
     /// Those that are known to be on its disk too.
     pub(super) kept: BTreeSet<ShareId>,
-    /// The reader of the job's output has gone since SIGTERM came, so the rest is kept for the job that resumes.
-    pub is_output_cut: bool,
+    /// What it knows for sure of the output that has not been shown.
+    pub outlet: Outlet,
     /// So many bytes had been shown when this warden first looked at the output's file. What it knows of that file is from before.
     pub shown_at_first: Option<u64>,
     /// The job's standard input.
@@ -37,8 +38,6 @@ pub struct State {
     pub unmade: BTreeSet<Attempt>,
     /// Machines have left in good order, and no worker has been started since.
     pub has_parted: bool,
-    /// The checkpoint from before a signal that it has offered to resume from, for as long as its disk has a later one too.
-    pub offered_earlier: Option<CheckpointId>,
     /// What lasts for one incarnation.
     pub run: Run,
 }
@@ -120,6 +119,12 @@ pub struct Saved {
     pub shares: Shares,
     /// Bytes of output that were shown.
     pub shown: u64,
+    /// What is known of the rest.
+    pub showing: Showing,
+    /// The user has asked for the checkpoint from before a signal.
+    pub wants_earlier: bool,
+    /// It is empty, and the user would have the job start afresh if all are.
+    pub is_new: bool,
     /// Some of it is from other folders than this warden's own, so it is to be written again.
     pub is_adopted: bool,
 }
@@ -142,21 +147,24 @@ impl State {
             input,
             unmade,
             run,
-            is_output_cut: false,
+            outlet: Outlet::default(),
             shown_at_first: None,
             has_parted: false,
-            offered_earlier: None,
         };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
     }
 
-    fn adopt(&mut self, Saved { heritage, origin, shares, shown, is_adopted }: Saved) {
+    fn adopt(
+        &mut self,
+        Saved { heritage, origin, shares, shown, showing, wants_earlier, is_new, is_adopted }: Saved,
+    ) {
         let (incarnation, heritage) = heritage.unzip();
         self.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
-        let reopened = heritage.map(|it| it.reopened(&shares.sizes().into_keys().collect()));
-        self.offered_earlier = reopened.as_ref().filter(|it| it.1).map(|it| it.0.manifest.id);
-        self.heritage = reopened.map(|it| it.0);
+        // Any disk that has a checkpoint has a later era.
+        let heritage = heritage.or(is_new.then(Heritage::default));
+        self.heritage = heritage.map(|it| it.reopened(&shares.sizes().into_keys().collect(), wants_earlier));
+        self.outlet.left = showing;
         (self.kept, self.shares) = (shares.sizes().into_keys().filter(|_| !is_adopted).collect(), shares);
     }
 
@@ -166,6 +174,11 @@ impl State {
         if self.disk.is_some() {
             self.adopt(saved);
         }
+    }
+
+    /// What is to be on disk with the count of the bytes that have been shown.
+    pub fn showing(&self) -> Showing {
+        self.outlet.showing(&self.agreement)
     }
 
     /// The number of the incarnation that it has last acted on.
@@ -188,6 +201,7 @@ impl State {
     }
 
     fn enter(&mut self, incarnation: Incarnation) {
+        self.outlet.enter(incarnation.number, incarnation.members.first() == Some(&self.me));
         let checkpoint = incarnation.place_of(self.me).map(|_| incarnation.checkpoint);
         // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
         let is_resuming = self.disk.is_some() && incarnation.number == 0;

@@ -13,6 +13,9 @@ const MAX_FUTILE: u8 = 10;
 /// So many of those are kept for when a bad link has steadied.
 const LAST_TRIES: u8 = 3;
 
+/// The [obstacle](Incarnation::obstacle) of a job that has nothing to go back to.
+pub(super) const NO_CHECKPOINT: &str = "no machine has one";
+
 /// One run of one machine's warden. It remembers nothing of any other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
@@ -215,9 +218,11 @@ impl Incarnation {
             _ if next.futile >= MAX_FUTILE => {
                 next.obstacle = Some(format!("it has failed {MAX_FUTILE} times since its last checkpoint"));
             }
-            (true, _) if checkpoint == CheckpointId::default() => {
-                next.obstacle = Some("no machine has one".into())
+            // Empty disks offer the job's start, which must not replace a checkpoint that cannot be read.
+            _ if latest.era == 0 && machines.iter().any(|it| it.1.origin.is_some()) && !heirs.is_empty() => {
+                next.obstacle = Some("every copy of a part of it is lost or damaged".into())
             }
+            (true, _) if checkpoint == CheckpointId::default() => next.obstacle = Some(NO_CHECKPOINT.into()),
             (false, Some(shares)) => (next.heirs, next.reserves, next.shares) = (heirs, reserves, shares),
             _ => next.obstacle = Some("every copy of a part of it is lost or damaged".into()),
         }

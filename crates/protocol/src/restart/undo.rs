@@ -427,8 +427,6 @@ pub enum Record {
     Signalled(i32),
     /// The checkpoint from before such a signal. This outlasts the later ones.
     Earlier(Box<super::earlier::Earlier>),
-    /// The job's files could not be put back to that.
-    EarlierRefused,
     /// This rank, or `main`, has had this signal and has not died of it. It says whether that was ignored.
     Outlived(WorkerId, i32, bool),
     /// The undoing is about to use this. It is emptied after [`Self::PutBack`].
@@ -489,7 +487,7 @@ impl Record {
             Self::Forgetting(_) | Self::Asked(_) | Self::Awaited(_) | Self::MayBeKept(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
-            Self::Signalled(_) | Self::Earlier(_) | Self::EarlierRefused | Self::Outlived(..) => None,
+            Self::Signalled(_) | Self::Earlier(_) | Self::Outlived(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,
             Self::Held(_) | Self::Looked(_) | Self::Polled(..) | Self::Failed | Self::Exposed => None,
             Self::Withdrawn(_) | Self::Workplace(..) | Self::Locked(_) | Self::Unlocked(_) => None,

@@ -260,6 +260,9 @@ pub struct Ending {
 }
 
 impl Ending {
+    /// The reason of a command that may only found a job, and has found its job running.
+    pub const RUNS_ALREADY: &str = "this job is running already, and only a command with --rejoin joins it";
+
     /// The status of a job that was stopped by a failure, not by its program.
     pub const FAILED: i32 = 70;
 

@@ -306,6 +306,7 @@ impl Fleet {
         // If no disk has been written to, `--resume` is refused. Its user then starts the job without.
         self.is_resuming = last.iter().any(Option::is_some) || !self.is_resuming;
         (self.shown_by_head, self.disturbed) = (0, self.disturbed.max(self.now()));
+        self.print_from = None;
         self.tally.resumes += 1;
         (0..self.job().machines).for_each(|machine| self.boot(machine));
         for (disk, warden) in self.disks.iter().zip(self.wardens.iter().flatten()) {

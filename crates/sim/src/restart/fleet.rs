@@ -10,7 +10,9 @@ use crate::world::Agenda;
 use crate::{Dice, Tally, World, trace};
 use lockclock_protocol::Machine;
 use lockclock_protocol::job::{Ending, Job};
-use lockclock_protocol::restart::{Beat, Heritage, Incarnation, Peer, Saved, Share, ShareId, Shares, State};
+use lockclock_protocol::restart::{
+    Beat, Heritage, Incarnation, Peer, Saved, Share, ShareId, Shares, Showing, State,
+};
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::rc::Rc;
@@ -34,6 +36,8 @@ pub struct Fleet {
     /// Until when nothing gets from one machine to another.
     pub cuts: BTreeMap<Path, Duration>,
     pub is_resuming: bool,
+    /// The user's answer, if the last command has asked how much output has come.
+    pub print_from: Option<u64>,
     /// Bytes of output that the command which started the wardens has seen, if there is one.
     pub shown_by_head: u64,
     pub aim: Aim,
@@ -63,6 +67,7 @@ pub struct Warden {
 pub struct Disk {
     pub heritage: Option<(u32, Heritage)>,
     pub shares: BTreeMap<ShareId, Share>,
+    pub showing: Showing,
     pub shown: u64,
 }
 
@@ -86,6 +91,11 @@ pub enum Input {
     Shown(u64),
 }
 
+/// Whether the job has stopped for want of the number of bytes that the reader has.
+pub fn asks_for_count(ending: Option<&Ending>) -> bool {
+    ending.and_then(|it| it.reason.as_ref()).is_some_and(|it| it.contains("--print-from"))
+}
+
 impl Warden {
     pub fn clock(&self, now: Duration) -> Duration {
         (now - self.born).mul_f64(self.pace)
@@ -96,7 +106,13 @@ impl Disk {
     fn read(&self) -> Saved {
         let mut shares = Shares::default();
         self.shares.iter().for_each(|(&id, share)| share.pieces(id, None).0.for_each(|it| shares.take(it)));
-        Saved { heritage: self.heritage.clone(), origin: None, shares, shown: self.shown, is_adopted: false }
+        Saved {
+            heritage: self.heritage.clone(),
+            shares,
+            shown: self.shown,
+            showing: self.showing,
+            ..Saved::default()
+        }
     }
 }
 
@@ -113,6 +129,7 @@ impl Fleet {
             links: BTreeMap::new(),
             cuts: BTreeMap::new(),
             is_resuming: false,
+            print_from: None,
             shown_by_head: 0,
             disturbed: Duration::ZERO,
             has_waited: false,
@@ -291,6 +308,7 @@ impl Fleet {
         self.plan.has_data
             && match ending.map(|ending| ending.status) {
                 None | Some(ADJOURNED) => true,
+                Some(Ending::FAILED) if asks_for_count(ending) => true,
                 Some(Ending::FAILED)
                     if self.is_resuming && self.disks.iter().all(|it| it.heritage.is_none()) =>
                 {
@@ -308,6 +326,12 @@ impl Fleet {
         let verdict = match &ending {
             None => Tally { blocked: 1, ..Tally::default() },
             Some(Ending { status: 0, .. }) => {
+                assert!(!self.judge.has_repeated, "output has come twice, and the job ends with 0");
+                self.judge.check_success(&self.files);
+                Tally { finished: 1, ..Tally::default() }
+            }
+            Some(Ending { reason: Some(reason), .. }) if reason.contains("may have come twice") => {
+                assert!(self.judge.has_doubted, "the job has failed for a doubt of which it has not told");
                 self.judge.check_success(&self.files);
                 Tally { finished: 1, ..Tally::default() }
             }

@@ -25,6 +25,9 @@ pub struct Judge {
     screen: Vec<u8>,
     /// Bytes that the user has been told may come twice, less those that have.
     may_repeat: u64,
+    /// Whether the user has been told that, and whether any have.
+    pub has_doubted: bool,
+    pub has_repeated: bool,
     /// The members of the last incarnation to be launched, which had all its copies, and the machines lost since.
     holders: Vec<Peer>,
     lost: BTreeSet<u16>,
@@ -181,7 +184,12 @@ impl Judge {
     }
 
     pub fn allow_repeats(&mut self, bytes: u64) {
-        self.may_repeat += bytes;
+        (self.may_repeat, self.has_doubted) = (self.may_repeat + bytes, true);
+    }
+
+    /// How many bytes the user has seen.
+    pub fn count_shown(&self) -> u64 {
+        self.screen.len() as u64
     }
 
     /// The user sees these bytes, which are meant for this place in the job's output.
@@ -191,6 +199,7 @@ impl Judge {
         assert!(seen.starts_with(again), "output that has been shown is undone");
         self.may_repeat =
             self.may_repeat.checked_sub(again.len() as u64).expect("output comes twice without a warning");
+        self.has_repeated |= !again.is_empty();
         self.screen.extend(new);
     }
 

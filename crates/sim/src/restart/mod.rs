@@ -23,6 +23,7 @@ use host::Machinery;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{Consistency, Ending, Mode, Regime};
 use lockclock_protocol::node::STRANDED_PATIENCE;
+use lockclock_protocol::restart::Showing;
 use lockclock_protocol::restart::{self, Driver, Peer};
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -189,7 +190,17 @@ fn play(plan: Plan, dice: Dice) -> Tally {
         if !fleet.may_resume(ending.as_ref()) {
             return fleet.verdict(ending);
         }
+        // The wardens that have seen the end write down what they know of the output.
+        let Fleet { wardens, disks, .. } = &mut *fleet;
+        for (warden, disk) in wardens.iter().zip(disks) {
+            if let Some(state) = warden.as_ref().map(|it| &it.state)
+                && let showing @ Showing::Settled(_) = state.showing()
+            {
+                (disk.shown, disk.showing) = (state.agreement.shown(), showing);
+            }
+        }
         fleet.black_out();
+        fleet.print_from = fleet::asks_for_count(ending.as_ref()).then(|| fleet.judge.count_shown());
     }
 }
 

@@ -2,7 +2,9 @@
 
 use super::Plan;
 use super::fleet::{Event, Fleet, Input};
-use lockclock_protocol::restart::{Driver, Entry, Incarnation, Over, Peer, Remark, Rules, State, unshown};
+use lockclock_protocol::restart::{
+    Driver, Entry, Incarnation, Over, Peer, Remark, Rules, Showing, State, Wishes, unshown,
+};
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -20,14 +22,15 @@ pub struct Term {
     me: Peer,
     incarnation: Arc<Incarnation>,
     is_resuming: bool,
+    print_from: Option<u64>,
 }
 
 impl Term {
     /// In the latest incarnation that the warden knows of.
     pub fn current(plan: &Rc<Plan>, fleet: &Rc<RefCell<Fleet>>, me: Peer) -> Option<Self> {
         let incarnation = fleet.borrow_mut().warden(me)?.state.run.incarnation.clone()?;
-        let is_resuming = fleet.borrow().is_resuming;
-        Some(Self { plan: plan.clone(), fleet: fleet.clone(), me, incarnation, is_resuming })
+        let Fleet { is_resuming, print_from, .. } = *fleet.borrow();
+        Some(Self { plan: plan.clone(), fleet: fleet.clone(), me, incarnation, is_resuming, print_from })
     }
 
     pub fn fleet(&self) -> RefMut<'_, Fleet> {
@@ -103,6 +106,7 @@ impl Driver for Term {
             has_data,
             builds: None,
             is_resuming: self.is_resuming,
+            wishes: Wishes { print_from: self.print_from, ..Wishes::default() },
             has_head,
             is_output_relayed: !has_head,
             needs_whole_lines: false,
@@ -146,6 +150,7 @@ impl Driver for Term {
             }
             Remark::Restart(..)
             | Remark::HadEnded(_)
+            | Remark::HasEarlier(_)
             | Remark::AwaitsInput
             | Remark::KeepsOutput(_)
             | Remark::PutOff(_) => {}
@@ -182,7 +187,7 @@ impl Driver for Term {
                 disk.heritage = Some((self.incarnation.number, heritage.clone()));
                 disk.shares.retain(|id, _| id.0 == heritage.manifest.resumes_from());
             }
-            Entry::Shown(bytes) => disk.shown = bytes,
+            Entry::Shown(bytes) => (disk.shown, disk.showing) = (bytes, Showing::UnderWay),
         }
         Ok(())
     }

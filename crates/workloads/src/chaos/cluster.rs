@@ -90,7 +90,7 @@ impl Cluster {
         let mut command = self.network.command(machine, self.lockclock.as_os_str());
         command.args(["run", "--hosts", &hosts.join(","), "--host-index", &machine.to_string()]);
         // A namespace looks like a real machine. The job's own arguments come later, and prevail.
-        command.arg("--workers-per-node=1");
+        command.args(["--workers-per-node=1", "--rejoin"]);
         command.args(["--port", PORT, "--name", &self.name, "--key-file"]).arg(self.folder.join("key"));
         command.args(
             self.has_disks.then(|| [Path::new("--data").into(), self.disk(machine)]).into_iter().flatten(),

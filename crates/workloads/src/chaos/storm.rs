@@ -26,6 +26,8 @@ const LEAST_GAP: f64 = 0.01;
 const POLL: Duration = Duration::from_millis(10);
 /// What a new initiator says if the last one was lost between showing output and telling of that.
 const DOUBT: &str = "may have shown the next ";
+/// What the job then says in place of ending with 0.
+const ENDED_IN_DOUBT: &str = "the program has ended with 0, but";
 
 /// The options of that test.
 #[derive(Clone, Debug, clap::Args)]
@@ -175,6 +177,17 @@ impl Storm {
                 logs.split(DOUBT).skip(1).filter_map(|it| it.split(' ').next()?.parse::<usize>().ok()).sum();
             let (status, restarts) = (job.status, job.restarts());
             drop(job);
+            // A job whose output is in doubt must not end with 0.
+            let status = match status {
+                Some(0)
+                    if in_doubt > 0
+                        && fs::metadata(folder.join("output"))?.len() != native.output.len() as u64 =>
+                {
+                    None
+                }
+                Some(70) if in_doubt > 0 && logs.contains(ENDED_IN_DOUBT) => Some(0),
+                status => status,
+            };
             let remains = Remains::gather(status, &folder)?;
             if let Some(difference) = remains.difference(&native, in_doubt) {
                 println!("{logs}{difference}\nFAILED");

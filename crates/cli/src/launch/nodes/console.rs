@@ -59,8 +59,8 @@ fn is_file() -> bool {
 
 /// Why not all of some output has been written.
 pub enum Cut {
-    /// Its reader has gone, or its disk is full.
-    Broken,
+    /// Its reader has gone, or its disk is full, after so many bytes.
+    Broken(usize),
     /// The job is stopping, and the reader has taken only so many bytes.
     Stalled(usize),
 }
@@ -95,7 +95,7 @@ pub fn write_output_in_steps(
                 }
             }
         }
-        write_output(step).then_some(count + step.len()).ok_or(Cut::Broken)
+        write_output(step).then_some(count + step.len()).ok_or(Cut::Broken(count))
     };
     bytes.chunks(step_bytes).try_fold(0, write_step).map(drop)
 }

@@ -18,6 +18,7 @@ use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
+use rustix::fs::FileType;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::{SIGKILL, SIGTERM};
@@ -168,14 +169,23 @@ impl Local {
         let out = match &style.file {
             Some(_) if self.audience.is_own_streams() => std::io::stdout().as_fd().try_clone_to_owned()?,
             Some(shape) => {
-                let shape = if self.first == 0 { shape.clone() } else { Shape::ELSEWHERE };
+                let shape = if self.first == 0 { shape.clone() } else { Shape::elsewhere() };
                 let (spool, end) = Spool::start(shape, self.audience.clone())?;
                 self.spool = Some(spool);
                 end
             }
             None => self.gather(Stream::Out, style, tags)?,
         };
-        let err = if style.merged { out.try_clone()? } else { self.gather(Stream::Err, style, tags)? };
+        // A pipe would tear the long writes of children, which a file keeps whole.
+        let is_file = rustix::fs::fstat(std::io::stderr())
+            .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+        let err = if style.merged {
+            out.try_clone()?
+        } else if is_file && self.audience.is_own_streams() && !style.whole_lines && !style.tagged {
+            std::io::stderr().as_fd().try_clone_to_owned()?
+        } else {
+            self.gather(Stream::Err, style, tags)?
+        };
         Ok([out, err])
     }
 

@@ -27,7 +27,7 @@ use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::Rewrite;
-use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, MADE_A_LOG, NO_INPUT_VARIABLE};
+use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, NO_INPUT_VARIABLE};
 use output::{Stream, Style};
 use rustix::fs::FileType;
 use sink::Sink;
@@ -90,11 +90,7 @@ pub fn start(
 /// How a job's output is treated, if its two streams are kept apart.
 pub fn style(setting: &Setting) -> Style {
     let whole_lines = matches!(setting.job.mode, Mode::Ranks(2..));
-    let file = if setting.checkpoints.is_some() {
-        setting.ends.output_shape.clone()
-    } else {
-        Shape::own_with_tail()
-    };
+    let file = if setting.checkpoints.is_some() { setting.ends.output_shape.clone() } else { Shape::own() };
     Style {
         file: file.filter(|_| !whole_lines && !setting.tags_output),
         whole_lines,
@@ -114,11 +110,8 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];
     let are_files =
         statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
-    let mut files: String =
+    let files: String =
         ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
-    let is_made_log = setting.ends.output_shape.as_ref().is_some_and(|it| it.is_log)
-        && Shape::own().is_some_and(|it| !it.is_log);
-    files.extend(is_made_log.then_some(MADE_A_LOG));
     let own = || {
         env::vars_os()
             .filter(|(name, _)| name != NO_INPUT_VARIABLE)

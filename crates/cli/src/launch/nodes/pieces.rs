@@ -17,7 +17,7 @@ const LENGTH: usize = PIECE_BYTES as usize;
 const PIPE_BYTES: usize = 1 << 20;
 
 /// Makes the piece at `start` a hole.
-pub fn free(file: &File, start: u64) -> io::Result<()> {
+fn free(file: &File, start: u64) -> io::Result<()> {
     Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, PIECE_BYTES)?)
 }
 

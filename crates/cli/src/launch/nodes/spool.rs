@@ -15,7 +15,7 @@ use crate::launch::shape::Shape;
 use lockclock_node::seal::random;
 use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::spool::{MAX_KEPT_BYTES, NAME, PIECE_BYTES, extents, path_of};
-use rustix::fs::{FlockOperation, MemfdFlags, OFlags, flock, memfd_create};
+use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create, seek};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -30,6 +30,9 @@ use std::time::Duration;
 const ALWAYS_KEPT: usize = 3;
 /// How often the spool's length is looked at. The kernel announces no write to such a file.
 const LOOK_GAP: Duration = Duration::from_millis(10);
+
+const CHANGED_ELSEWHERE: &str = "it has been shortened or overwritten on another machine than main's, as by a child's \
+    >/dev/stdout or >/dev/stderr; write >&1 or >&2 there";
 
 /// The reading end.
 pub struct Spool {
@@ -48,10 +51,8 @@ enum Stage {
 
 struct Mirror {
     stage: Stage,
-    /// The workers' descriptor.
-    writer: Option<File>,
-    is_log: bool,
-    is_made_log: bool,
+    /// As in its [`Shape`].
+    is_elsewhere: bool,
     /// How far zeroes stand for what the file had before the job, if that could not be read.
     first_length: u64,
     /// How far it has been shown.
@@ -68,19 +69,17 @@ struct Mirror {
 impl Spool {
     /// Gives the workers' descriptor too.
     pub fn start(
-        Shape { length, is_log, is_made_log, tail }: Shape,
+        Shape { length, appends, is_elsewhere, tail }: Shape,
         audience: Arc<dyn Sink>,
     ) -> io::Result<(Arc<Self>, OwnedFd)> {
         let name = format!("{NAME}{:016x}", u64::from_le_bytes(random()));
         let file = File::from(memfd_create(name, MemfdFlags::CLOEXEC)?);
         file.set_len(length)?;
-        let mut writer = File::options().write(true).append(is_log).open(path_of(file.as_fd()))?;
+        let mut writer = File::options().write(true).append(appends).open(path_of(file.as_fd()))?;
         writer.seek(SeekFrom::End(0))?;
         let mut mirror = Mirror {
             stage: if audience.revives_main() { Stage::Restoring } else { Stage::Open },
-            writer: Some(writer.try_clone()?),
-            is_log,
-            is_made_log,
+            is_elsewhere,
             first_length: length,
             shown: length,
             copies: BTreeMap::new(),
@@ -122,9 +121,10 @@ impl Spool {
     /// Takes what `main` has put back for shown. The checkpoint's `last` rewrite has the rest, unless its output was no such file.
     pub fn note_restored(&self, last: Option<&Rewrite>) {
         let mut mirror = self.mirror();
-        let Some(writer) = mirror.writer.take().filter(|_| mirror.stage == Stage::Restoring) else { return };
+        if mirror.stage != Stage::Restoring {
+            return;
+        }
         let mut adopt = || {
-            mirror.is_log = rustix::fs::fcntl_getfl(&writer)?.contains(OFlags::APPEND);
             mirror.shown = last.map_or(self.file.metadata()?.len(), |it| it.extent);
             mirror.first_length = last.map_or(mirror.first_length, |it| it.first_length);
             (mirror.has_sought, mirror.has_reported) = (last.is_some_and(|it| it.has_sought), last.is_some());
@@ -138,7 +138,7 @@ impl Spool {
         };
         adopt().expect("a file in memory can be read");
         mirror.extend(&[]);
-        (mirror.stage, mirror.writer) = (Stage::Open, Some(writer));
+        mirror.stage = Stage::Open;
     }
 
     /// Passes on all that has been written or changed.
@@ -153,7 +153,7 @@ impl Spool {
             self.pass_all_on(mirror, true)
         });
         let mut mirror = self.mirror();
-        (mirror.stage, mirror.writer) = (Stage::Closed, None);
+        mirror.stage = Stage::Closed;
         let mut rest = self.file.try_clone()?;
         rest.seek(SeekFrom::Start(mirror.shown))?;
         Ok(rest.into())
@@ -168,17 +168,9 @@ impl Spool {
 
     fn show_rest(&self, mirror: &mut Mirror) -> io::Result<()> {
         let length = self.file.metadata()?.len();
-        let was_emptied = mirror.is_log && self.was_emptied(mirror, length)?;
-        // Only now, since the program ends a log before it overwrites anything.
-        if let Some(writer) = mirror.writer.as_ref().filter(|_| mirror.is_log) {
-            mirror.is_log = rustix::fs::fcntl_getfl(writer)?.contains(OFlags::APPEND);
-        }
-        // It may have begun to append again since.
-        if was_emptied {
-            self.look_for_seek(mirror)?;
-        }
-        if mirror.is_log && was_emptied {
-            (mirror.shown, mirror.copies) = Default::default();
+        // What is written below that is never shown, and no checkpoint may be near.
+        if mirror.is_elsewhere && length < mirror.shown {
+            return Err(io::Error::other(CHANGED_ELSEWHERE));
         }
         while mirror.shown < length {
             let mut bytes = self.read(mirror.shown..length.min(mirror.shown + PIECE_BYTES))?;
@@ -193,18 +185,9 @@ impl Spool {
         Ok(())
     }
 
-    /// A child's `>/dev/stdout` does that. In a log, what it writes then follows what was there.
-    fn was_emptied(&self, mirror: &Mirror, length: u64) -> io::Result<bool> {
-        const SAMPLE_BYTES: usize = 64;
-        let last = mirror.copies.last_key_value().map_or(&[][..], |it| it.1);
-        let sample = &last[last.len().saturating_sub(SAMPLE_BYTES)..];
-        Ok(length < mirror.shown || self.read(mirror.shown - sample.len() as u64..mirror.shown)? != sample)
-    }
-
     /// Keeps the program from its first seek, unless it has made that.
     fn lock(&self, mirror: &mut Mirror) {
         mirror.has_sought |= flock(&self.file, FlockOperation::NonBlockingLockExclusive).is_err();
-        mirror.is_log &= !(mirror.is_made_log && mirror.has_sought);
     }
 
     fn look_for_seek(&self, mirror: &mut Mirror) -> io::Result<()> {
@@ -220,11 +203,7 @@ impl Spool {
         let most = if mirror.has_sought { (MAX_KEPT_BYTES / PIECE_BYTES) as usize } else { ALWAYS_KEPT };
         while mirror.copies.len() > most {
             let start = *mirror.copies.keys().nth(1).expect("there are several");
-            if mirror.is_log {
-                pieces::free(&self.file, start)?;
-            } else {
-                mirror.compare(start, pieces::take(&self.file, start)?)?;
-            }
+            mirror.compare(start, pieces::take(&self.file, start)?)?;
             mirror.copies.remove(&start);
         }
         Ok(flock(&self.file, FlockOperation::Unlock)?)
@@ -238,22 +217,37 @@ impl Spool {
         Ok(extents(&self.file)?.into_iter().filter(|it| it.start < end).flat_map(pieces).collect())
     }
 
+    /// A freed piece is a hole whether or not it has been cut off since. But a cut also makes a hole of the kept piece after it.
+    fn check_freed(&self, mirror: &Mirror) -> io::Result<()> {
+        let (length, mut gap) = (self.file.metadata()?.len(), 0);
+        for (&start, copy) in &mirror.copies {
+            if let Some(at) = (gap < start).then(|| copy.iter().position(|&it| it != 0)).flatten()
+                && let offset = start + at as u64
+                && offset < length
+                && seek(&self.file, rustix::fs::SeekFrom::Data(offset)) != Ok(offset)
+            {
+                return Err(too_far_back(gap));
+            }
+            gap = start + PIECE_BYTES;
+        }
+        Ok(())
+    }
+
     fn pass_all_on(&self, mirror: &mut Mirror, is_last: bool) -> io::Result<()> {
         self.show_rest(mirror)?;
         self.look_for_seek(mirror)?;
-        if mirror.is_log {
-            return Ok(());
-        }
         mirror.extend(&[]);
         if let Some(start) =
             self.filled_pieces(mirror.shown)?.iter().find(|it| !mirror.copies.contains_key(it))
         {
-            return Err(io::Error::other(format!(
-                "it has been overwritten from about byte {start} on, which is too far back; open its file by name"
-            )));
+            return Err(too_far_back(*start));
         }
+        self.check_freed(mirror)?;
         for start in Vec::from_iter(mirror.copies.keys().copied()) {
             mirror.compare(start, self.read(start..start + mirror.copies[&start].len() as u64)?)?;
+        }
+        if mirror.is_elsewhere {
+            return Ok(());
         }
         let final_length = is_last.then_some(self.file.metadata()?.len().min(mirror.shown));
         let rewrite = Rewrite {
@@ -273,6 +267,12 @@ impl Spool {
     }
 }
 
+fn too_far_back(offset: u64) -> io::Error {
+    io::Error::other(format!(
+        "it has been overwritten from about byte {offset} on, which is too far back; open its file by name"
+    ))
+}
+
 impl AsFd for Spool {
     fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
         self.file.as_fd()
@@ -284,7 +284,10 @@ impl Mirror {
     fn compare(&mut self, start: u64, mut now: Vec<u8>) -> io::Result<()> {
         let copy = self.copies.get_mut(&start).expect("it is kept");
         now.truncate(copy.len());
-        if now != *copy && !self.is_log {
+        if now != *copy {
+            if self.is_elsewhere {
+                return Err(io::Error::other(CHANGED_ELSEWHERE));
+            }
             let mut changed = (0..now.len()).filter(|&at| now[at] != copy[at]);
             let first = changed.next().expect("they differ");
             let bytes = now[first..=changed.next_back().unwrap_or(first)].to_vec();

@@ -12,7 +12,7 @@ use crate::terminal::say;
 use lockclock_node::claim::{Claim, FolderError};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{
-    CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares,
+    CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares, Showing,
 };
 use rustix::fs::OFlags;
 use serde::Serialize;
@@ -170,12 +170,17 @@ impl Folder {
         append(file, &(interval, records)).and_then(|()| file.flush())
     }
 
-    pub fn keep_shown(&self, incarnation: &Incarnation, bytes: u64, keepers: &Keepers) -> io::Result<()> {
-        self.write(SHOWN, incarnation.origin, |file| append(file, &(bytes, keepers)))
+    pub fn keep_shown(
+        &self,
+        incarnation: &Incarnation,
+        (bytes, showing): (u64, Showing),
+        keepers: &Keepers,
+    ) -> io::Result<()> {
+        self.write(SHOWN, incarnation.origin, |file| append(file, &(bytes, showing, keepers)))
     }
 
     /// All that an earlier job has left for this machine, which is one of so many.
-    pub fn saved(&self, machines: u16) -> Saved {
+    pub fn saved(&self, machines: u16, wants_earlier: bool, may_be_new: bool) -> Saved {
         let mut adopted = self.adopted.lock().expect("a panic aborts");
         // One that is in use is being read by its own machine.
         let warn = |error: &FolderError| {
@@ -189,17 +194,29 @@ impl Folder {
             |(incarnation, it): &(u32, Heritage)| (*incarnation, it.manifest.id, it.undo.records().count());
         let heritage = claims().filter_map(|claim| self.heritage(claim)).max_by_key(progress);
         let mut shares = Shares::default();
-        let unwanted =
-            heritage.as_ref().filter(|it| !it.1.prefers_earlier()).and_then(|it| it.1.earlier_id());
+        let unwanted = heritage.as_ref().filter(|_| !wants_earlier).and_then(|it| it.1.earlier_id());
         claims().for_each(|claim| self.read_shares(claim, unwanted, &mut shares));
         // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
         let end =
             heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
-        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next::<(u64, Keepers)>));
-        let (shown, keepers) =
+        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next::<(u64, Showing, Keepers)>));
+        let (shown, showing, keepers) =
             counts.filter(|it| end.is_none_or(|end| it.0 <= end)).max_by_key(|it| it.0).unwrap_or_default();
         self.search().earlier = keepers;
-        Saved { heritage, origin: self.origin.get().cloned(), shares, shown, is_adopted: !adopted.is_empty() }
+        // Shares are written only after a heritage, so that has been lost if there are any.
+        let is_used = |name: &String| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT);
+        let is_new =
+            may_be_new && claims().all(|claim| claim.names().is_ok_and(|all| !all.iter().any(is_used)));
+        Saved {
+            heritage,
+            origin: self.origin.get().cloned(),
+            shares,
+            shown,
+            showing,
+            wants_earlier,
+            is_new,
+            is_adopted: !adopted.is_empty(),
+        }
     }
 
     /// The other folders of `--data` that this machine is to read, since the host list has changed.

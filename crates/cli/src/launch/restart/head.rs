@@ -316,11 +316,11 @@ impl<'a> Head<'a> {
                         tell_all(&self.wardens, &Down::OutputStalled(self.shown.max(offset) + count as u64));
                         return Ok(None);
                     }
-                    Err(Cut::Broken) if self.is_adjourning || outlives_reader() => {
-                        tell_all(&self.wardens, &Down::OutputCut);
+                    Err(Cut::Broken(count)) if self.is_adjourning || outlives_reader() => {
+                        tell_all(&self.wardens, &Down::OutputCut(count == 0));
                         return Ok(None);
                     }
-                    Err(Cut::Broken) => return Ok(Some(SIGPIPE)),
+                    Err(Cut::Broken(_)) => return Ok(Some(SIGPIPE)),
                 }
                 self.shown = self.shown.max(offset + bytes.len() as u64);
                 match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {

@@ -330,9 +330,7 @@ impl Machine {
         let has_kept = !is_trusted && files::undone::keep(duty, &folder)?;
         let signal = signal_hook::low_level::signal_name(signal).unwrap_or("a signal");
         if term.place() == 0 {
-            say(format_args!(
-                "the program may have failed in answer to {signal}, so it goes on from before that, and is not given it again"
-            ));
+            say(format_args!("the program goes on from before {signal}, and is not given that again"));
         }
         if has_kept {
             say(format_args!(
@@ -342,19 +340,6 @@ impl Machine {
             ));
         }
         Ok(())
-    }
-
-    /// If it is the checkpoint from before a signal that cannot be resumed, the next try is left to the last one.
-    fn refuse(&self, heritage: &Heritage, what: String) -> Failure {
-        let is_earlier =
-            self.term.warden.with(|state| state.logic.offered_earlier == Some(heritage.manifest.id));
-        let folder = self.term.warden.folder.as_ref().filter(|_| is_earlier);
-        match folder.map(|it| it.keep_records(self.term.incarnation.attempt(0), &[Record::EarlierRefused])) {
-            Some(Ok(())) => Failure::Obstacle(format!(
-                "{what}. That checkpoint is from before a signal which the program may have answered; another --resume goes on from the last"
-            )),
-            _ => Failure::Obstacle(what),
-        }
     }
 
     fn await_lease(&self) -> Result<(), Over> {
@@ -505,7 +490,7 @@ impl Host for Machine {
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members)?;
             self.announce_earlier(&duty, heritage, is_trusted).map(|()| duty)
         };
-        self.duty = verify().map_err(|what| self.refuse(heritage, what))?;
+        self.duty = verify().map_err(Failure::Obstacle)?;
         Ok(())
     }
 

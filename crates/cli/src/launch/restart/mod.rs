@@ -63,7 +63,6 @@ use super::setting::Setting;
 use super::signals::{self, Scope};
 use crate::terminal::say;
 pub use keepers::note_last_length;
-use lockclock_node::standing::Answer;
 use lockclock_protocol::job::Ending;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use network::{Message, Network};
@@ -94,17 +93,13 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
     Ok(outcome)
 }
 
-/// Listens in the place of `machine`'s warden, and sends nothing.
-pub fn overhear(
-    mut setting: Setting,
-    machine: u16,
-) -> anyhow::Result<std::io::Result<mpsc::Receiver<Answer>>> {
+/// Listens in the place of `machine`'s warden, and sends nothing. Gives for each beat whether it is of a job that has formed.
+pub fn overhear(mut setting: Setting, machine: u16) -> anyhow::Result<std::io::Result<mpsc::Receiver<bool>>> {
     setting.fix_port()?;
     let (sender, beats) = mpsc::channel();
     let listening = Network::of(&setting, machine)?.listen(machine, move |messages| {
         let mut answers = messages.filter_map(|message| match message {
-            Message::Beat(beat) => Some(Answer::Formed(beat.incarnation().is_some())),
-            Message::Rewritten(files) => Some(Answer::Rewritten(files)),
+            Message::Beat(beat) => Some(beat.incarnation().is_some()),
             _ => None,
         });
         while answers.next().is_some_and(|it| sender.send(it).is_ok()) {}

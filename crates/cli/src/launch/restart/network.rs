@@ -10,7 +10,7 @@ use lockclock_node::emulation::Interface;
 use lockclock_node::net::{Contact, listening_address};
 use lockclock_node::seal::{JobKey, SealedStream, fingerprint, introduction};
 use lockclock_node::sendings::Claim;
-use lockclock_node::standing::{Rewritten, Standing};
+use lockclock_node::standing::Standing;
 use lockclock_node::version::Version;
 use lockclock_protocol::Time;
 use lockclock_protocol::WorkerId;
@@ -52,8 +52,6 @@ pub enum Message {
     SignalSaved(i32),
     /// That of this machine's command. It comes before a connection's first beat.
     Standing(u16, Standing),
-    /// To a machine that is missing, whose next command may be listening.
-    Rewritten(Rewritten),
     SignalTaken(Taken),
     /// To the first machine, before each beat that tells of the job's end.
     Offsets(LastOffsets),
@@ -141,7 +139,7 @@ impl Network {
             identity: fingerprint(format!("{:?} {}", plan.identity, Version::own()).as_bytes()),
             key: plan.key,
             standing: Some(plan.standing)
-                .filter(|it| !it.given.is_empty())
+                .filter(|it| *it != Standing::Any)
                 .map(|it| Arc::new(Message::Standing(machine, it))),
             hellos: Arc::default(),
             machine,

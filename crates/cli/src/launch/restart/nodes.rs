@@ -268,8 +268,8 @@ impl Tap {
             let end = manifest.map_or(0, |it| it.output_offset + it.due_output().len() as u64);
             (state.logic.agreement.shown() >= end
                 || state.logic.run.is_output_wanted
-                || state.logic.is_output_cut)
-                .then_some(())
+                || state.logic.outlet.is_cut())
+            .then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
     }

@@ -18,7 +18,7 @@ use crate::terminal::say;
 use crate::threads;
 use crate::units::show_time;
 use lockclock_protocol::restart::{
-    self, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved,
+    self, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved, Wishes,
 };
 use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
@@ -159,7 +159,9 @@ impl Warden {
                 state.logic.number().is_some() || state.logic.agreement.ending().is_some()
             };
             self.wait(Duration::MAX, |state| is_formed(state).then_some(()));
-            let saved = folder.saved(self.setting.job.machines);
+            let wants_earlier = self.setting.checkpoints.is_some_and(|it| it.wants_earlier);
+            let may_be_new = self.setting.data.iter().any(|it| it.may_be_new);
+            let saved = folder.saved(self.setting.job.machines, wants_earlier, may_be_new);
             if self.setting.variable(super::files::TRUST_VARIABLE).is_some() {
                 folder.search().forgive();
             }
@@ -309,14 +311,14 @@ impl Term {
         (machine, self.incarnation.founder.boot)
     }
 
-    /// Keeps all output beyond what has been `shown` for the job that resumes.
-    pub fn cut_output(&self, shown: u64) {
+    /// Keeps all output beyond what has been `shown` for the job that resumes. That count `is_exact`, or the reader may have more.
+    pub fn cut_output(&self, shown: u64, is_exact: bool) {
         if let Err(why) = self.keep(Entry::Shown(shown)) {
             let Over = self.stop(why);
         }
         self.warden.with(|state| {
             state.logic.agreement.note_shown(shown);
-            state.logic.is_output_cut = true;
+            state.logic.outlet.cut(is_exact);
         });
     }
 
@@ -372,6 +374,11 @@ impl Driver for Term {
             has_data: self.warden.folder.is_some(),
             builds: self.warden.folder.as_ref().map(|folder| folder.label.builds()),
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
+            wishes: Wishes {
+                folder: setting.data.as_ref().filter(|it| it.resume).map(|it| &*it.path),
+                wants_earlier: setting.checkpoints.is_some_and(|it| it.wants_earlier),
+                print_from: setting.checkpoints.and_then(|it| it.print_from),
+            },
             has_head: self.warden.streams == Streams::Heads,
             is_output_relayed: setting.ends.is_relayed,
             needs_whole_lines: setting.ends.is_slurms && super::relay::may_keep_lines(),
@@ -382,6 +389,15 @@ impl Driver for Term {
 
     fn host(&self, peer: Peer) -> &str {
         &self.warden.setting.cluster.hosts[usize::from(peer.machine)].name
+    }
+
+    fn read_output_file(&self, bytes: std::ops::Range<u64>) -> Option<Vec<u8>> {
+        // A head's file may not be the one that this machine finds.
+        let (name, length) = self.warden.setting.ends.output_file.as_ref()?;
+        let (file, mut found) =
+            (std::fs::File::open(name).ok()?, vec![0; (bytes.end - bytes.start) as usize]);
+        file.metadata().ok().filter(|it| it.len() >= *length)?;
+        std::os::unix::fs::FileExt::read_exact_at(&file, &mut found, bytes.start).ok().map(|()| found)
     }
 
     fn now(&self) -> Duration {
@@ -406,6 +422,17 @@ impl Driver for Term {
 
     fn say(&self, remark: Remark) {
         match remark {
+            Remark::Restart(_, cost)
+                if self.incarnation.number == 1
+                    && cost.taken.is_none()
+                    && self.warden.setting.data.iter().any(|it| it.may_be_new) =>
+            {
+                say("--data has no checkpoint, so the job runs from its start")
+            }
+            Remark::HasEarlier(signal) => say(format_args!(
+                "if the program has failed in answer to {}, --resume=before-signal goes on from before that",
+                signal_hook::low_level::signal_name(signal).unwrap_or("a signal")
+            )),
             Remark::Restart(cause, cost) => {
                 let since = |taken: SystemTime| show_time(taken.elapsed().unwrap_or_default().as_secs_f64());
                 let whither = match cost.taken {
@@ -423,9 +450,9 @@ impl Driver for Term {
             Remark::FewerCopies => say(
                 "memory is short, so parts of that checkpoint have fewer copies until the next; another loss may stop the job",
             ),
-            Remark::MayRepeat(bytes) => {
-                say(format_args!("a lost machine may have shown the next {bytes} bytes of output already"))
-            }
+            Remark::MayRepeat(bytes) => say(format_args!(
+                "a lost machine may have shown the next {bytes} bytes of output already, so the job will not end with 0"
+            )),
             Remark::KeepsOutput(bytes) => say(format_args!(
                 "the signal may have cut the job's output off, so its last {bytes} bytes are kept for --resume to show"
             )),
@@ -440,7 +467,7 @@ impl Driver for Term {
         self.warden.folder.iter().for_each(|folder| folder.search().note_output(offset, output));
         if self.warden.streams == Streams::Own {
             showing::show(self, offset, output);
-        } else if !self.warden.lock().logic.is_output_cut {
+        } else if !self.warden.lock().logic.outlet.is_cut() {
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
             pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
@@ -510,7 +537,10 @@ impl Driver for Term {
         self.write(|folder| match entry {
             Entry::Share(id, share) => folder.keep_share(&self.incarnation, id, share),
             Entry::Heritage(heritage) => folder.keep_heritage(&self.incarnation, heritage),
-            Entry::Shown(bytes) => folder.keep_shown(&self.incarnation, bytes, &keepers.unwrap_or_default()),
+            Entry::Shown(bytes) => {
+                let showing = self.warden.lock().logic.showing();
+                folder.keep_shown(&self.incarnation, (bytes, showing), &keepers.unwrap_or_default())
+            }
         })
     }
 }

@@ -32,8 +32,8 @@ pub enum Down {
     /// The answer to this incarnation's [`Up::Rewrite`].
     Rewritten(u32),
     Adjourn,
-    /// Since then, the output's reader has gone.
-    OutputCut,
+    /// Since then, the output's reader has gone. This says whether it has been given no more than has been [shown](Self::Shown).
+    OutputCut(bool),
     /// Or else it takes no more than so many bytes.
     OutputStalled(u64),
     /// For the program.

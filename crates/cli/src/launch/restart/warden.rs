@@ -23,10 +23,12 @@ use anyhow::Context;
 use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_node::shortage::Gauge;
-use lockclock_node::standing::Standing;
+use lockclock_node::standing::{Standing, overtaken_by};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
-use lockclock_protocol::restart::{Agreement, Beat, Driver, Entry, Note, Peer, Termination, beat_gap};
+use lockclock_protocol::restart::{
+    Agreement, Beat, Driver, Entry, Note, Peer, Showing, Termination, beat_gap,
+};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
@@ -112,10 +114,11 @@ pub fn run(
         let is_searching =
             ending.status != 0 && warden.folder.iter().any(|it| it.search().is_open(&warden.setting));
         // The initiator has the count on its disk, but the job may be resumed without that. A refusal changes nothing.
-        if ending.status != Ending::FAILED
-            && shown_at_first.is_some_and(|it| it < shown())
-            && let Some(term) = warden.term()
-            && term.incarnation.place_of(warden.me).is_some_and(|place| place > 0 || is_searching)
+        let is_new = ending.status != Ending::FAILED && shown_at_first.is_some_and(|it| it < shown());
+        let is_settled = warden.with(|state| matches!(state.logic.showing(), Showing::Settled(_)));
+        if let Some(term) = warden.term()
+            && let Some(place) = term.incarnation.place_of(warden.me)
+            && (is_settled || is_new && (place > 0 || is_searching))
         {
             term.keep(Entry::Shown(shown())).unwrap_or_else(say);
         }
@@ -275,14 +278,14 @@ fn obey_head(warden: &Arc<Warden>) {
                     state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
                     adjourn(&warden)
                 }
-                Down::OutputCut => state.logic.is_output_cut = true,
+                Down::OutputCut(is_exact) => state.logic.outlet.cut(is_exact),
                 Down::Beat => {}
                 Down::Rewritten(number) => {
                     state.run.nodes.is_rewritten = state.logic.number() == Some(number)
                 }
                 Down::OutputStalled(shown) => {
                     let warden = warden.clone();
-                    threads::spawn(move || warden.term().inspect(|term| term.cut_output(shown)));
+                    threads::spawn(move || warden.term().inspect(|term| term.cut_output(shown, true)));
                 }
                 Down::Signal(signal) => super::user_signals::add(signal),
                 Down::Query => describe(state),
@@ -320,6 +323,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
     let mut sender: Option<(Peer, Term)> = None;
     for message in messages {
         match (message, &sender) {
+            (Message::Beat(beat), _) if is_too_late(warden, &beat) => return,
             (Message::Beat(beat), _) => {
                 let (from, number) = (beat.from, Beat::incarnation(&beat));
                 warden.with(|state| state.logic.agreement.handle_beat(*beat, warden.now()));
@@ -332,8 +336,8 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
                 _ = term.with(|state| term.take(state, *from, *note))
             }
             (Message::Note(_), None) => return,
-            (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, &theirs) => return,
-            (Message::Standing(..) | Message::Rewritten(_), _) => {}
+            (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, theirs) => return,
+            (Message::Standing(..), _) => {}
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
             (Message::Offsets(last), _) => warden.with(|state| state.last_offsets = Some(last)),
             (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
@@ -343,17 +347,26 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
 }
 
 /// Whether this command and that of `machine` may be of one job. The one that is behind gives up.
-fn is_in_step(warden: &Warden, machine: u16, theirs: &Standing) -> bool {
-    let own = &warden.setting.standing;
-    let Some(why) = own.is_behind(machine, &theirs.outgrown) else {
-        return theirs.is_behind(warden.me.machine, &own.outgrown).is_none();
-    };
+fn is_in_step(warden: &Warden, machine: u16, theirs: Standing) -> bool {
+    let own = warden.setting.standing;
     warden.with(|state| {
-        if state.logic.agreement.current().is_none() {
-            state.logic.agreement.give_up(Ending::failed(why));
+        if state.logic.agreement.current().is_none() && own.is_behind(theirs) {
+            state.logic.agreement.give_up(Ending::failed(overtaken_by(machine)));
         }
     });
-    false
+    !own.is_behind(theirs) && !theirs.is_behind(own)
+}
+
+/// Whether a beat is of a running job that this command has not founded, and may not join. It then gives up.
+fn is_too_late(warden: &Warden, beat: &Beat) -> bool {
+    warden.setting.standing != Standing::Any
+        && warden.with(|state| {
+            let is_late = state.logic.agreement.current().is_none() && beat.runs_without(warden.me);
+            if is_late {
+                state.logic.agreement.give_up(Ending::failed(Ending::RUNS_ALREADY.into()));
+            }
+            is_late
+        })
 }
 
 /// A warden whose disk hangs would keep every checkpoint waiting. It falls silent, so that the job goes on without it.
@@ -394,7 +407,6 @@ fn beat(warden: &Warden) {
     let mut was_unwritable = false;
     loop {
         wait_while_disk_hangs(warden);
-        let rewritten = crate::launch::record::rewritten();
         let (news, is_formed, is_silent) = warden.with(|state| {
             let last_offsets = offsets::last(state);
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
@@ -417,12 +429,6 @@ fn beat(warden: &Warden) {
                 .filter(|_| is_silent && is_indispensable(agreement, &state.logic.run.unwritable, now))
             {
                 agreement.give_up(Ending::failed(format!("{why}, and too few other machines answer")));
-            }
-            if let Some(files) = rewritten {
-                agreement
-                    .missing(now)
-                    .iter()
-                    .for_each(|it| links[it].send(Message::Rewritten(files.clone())));
             }
             let missing = || names(agreement.missing(now));
             let (awaited, number) = (agreement.awaited(now), agreement.current().map(|it| it.number));

@@ -582,9 +582,6 @@ impl<'a> Supervisor<'a> {
         let due = self.ending.is_none() && self.checked.elapsed() >= CHECK_GAP;
         if !self.survey.is_asking() && (due || !self.queued.is_empty()) {
             self.checked = Instant::now();
-            if let Some(files) = super::record::rewritten() {
-                self.nodes.order(Slot(self.setting.own_slots().start), &Order::Rewritten(files));
-            }
             self.served = std::mem::take(&mut self.queued);
             let worried = if self.formed { self.stillness.is_suspected() } else { self.forming.is_late() };
             orders = self.survey.begin(worried || self.watches_all() || !self.served.is_empty());

@@ -4,7 +4,7 @@ use super::event_loops::{End, Interests};
 use super::file_locks::Locks;
 use super::proofs::{KnownCopies, Proof};
 use super::removed::Removed;
-use super::spooled::Spooled;
+use super::spooled::{self, Spooled};
 use super::{reopened, standard_files};
 use crate::base::context::{MAIN, is_rank};
 use crate::base::signals;
@@ -64,6 +64,8 @@ enum Source {
     Pair(End),
     /// The first of `main`'s descriptors of the job's output, if that is a spool.
     Spool(Spooled),
+    /// The spool as the program has opened it by name, with its own flags and offset.
+    SpoolByName(OFlags, u64),
 }
 
 pub struct Descriptors(Vec<(RawFd, FdFlags, Source, Locks)>);
@@ -101,6 +103,11 @@ fn share_offset(one: RawFd, other: RawFd) -> bool {
 fn is_input(number: RawFd) -> bool {
     let is_same = |kept| kept == number || !is_mappings(number) && share_offset(kept, number);
     number == libc::STDIN_FILENO || standard_files::input().is_some_and(is_same)
+}
+
+/// Whether a descriptor of the spool has the offset and the flags of the job's output.
+fn is_output(number: RawFd) -> bool {
+    number == standard_files::output() || share_offset(standard_files::output(), number)
 }
 
 /// For an epoll set or a socket that can be made again, among the process's `files`.
@@ -150,6 +157,12 @@ impl Descriptors {
                     }
                 }
                 (FileType::RegularFile, _) if twin == Some(0) => Source::SameAs(0),
+                (FileType::RegularFile, Some((1, _))) if status.st_nlink == 0 && !is_output(number) => {
+                    let state = fcntl_getfl(borrow(number)).and_then(|it| Ok((it, tell(borrow(number))?)));
+                    let (flags, offset) =
+                        state.map_err(|error| format!("cannot read its output ({error})"))?;
+                    twin.map_or(Source::SpoolByName(flags, offset), Source::SameAs)
+                }
                 (FileType::RegularFile, Some((1, _))) if status.st_nlink == 0 => {
                     match last_spool.replace(number) {
                         None if lockclock::runtime::welcome().worker == MAIN => Source::Spool(
@@ -299,6 +312,9 @@ impl Descriptors {
                 Source::Spool(spooled) => {
                     spooled.restore(streams[1].as_fd())?;
                     aside(streams[1].as_fd())?
+                }
+                Source::SpoolByName(flags, offset) => {
+                    aside(spooled::reopen(streams[1].as_fd(), *flags, *offset)?.as_fd())?
                 }
                 Source::Scripts(kept) if is_given() => aside(borrow(*number))?,
                 // They may have had one offset in it.

@@ -11,6 +11,7 @@ use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
 use std::sync::OnceLock;
 
 static INPUT: OnceLock<RawFd> = OnceLock::new();
+static OUTPUT: OnceLock<RawFd> = OnceLock::new();
 
 /// To be called before the program runs.
 pub fn keep() -> io::Result<()> {
@@ -22,9 +23,14 @@ pub fn keep() -> io::Result<()> {
         INPUT.set(keep(stdin())?).expect("a process starts once");
     }
     if is_spool(stdout()) {
-        keep(stdout())?;
+        OUTPUT.set(keep(stdout())?).expect("a process starts once");
     }
     Ok(())
+}
+
+/// A descriptor that has the offset of the job's spool, and not one that the program has opened by name.
+pub fn output() -> RawFd {
+    OUTPUT.get().copied().unwrap_or(libc::STDOUT_FILENO)
 }
 
 /// The descriptor that is kept of the input.

@@ -69,21 +69,15 @@ pub fn open(
     let Some((number, command)) = duplication(call.text(path)?, flags) else {
         return (me() != MAIN && !is_for_stream).then(|| open_in_thread(call, path, make));
     };
-    // A second offset in a spool would not outlast a checkpoint.
-    let is_spooled = number == libc::STDOUT_FILENO && super::real_file::is_spooled();
-    Some(match if is_spooled { Err(Errno::NXIO) } else { make(call) } {
+    // What has been printed must be there before the file is emptied, or read.
+    super::flush_own();
+    Some(match make(call) {
         // libc's own stream cannot have another thread's descriptor.
         Err(Errno::NXIO | Errno::ACCESS) if me() == MAIN || !is_for_stream => {
             // SAFETY: it takes no pointer.
-            make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) }).inspect(
-                |&it| {
-                    if is_spooled {
-                        super::real_file::note_reopened(it as c_int, flags);
-                    }
-                },
-            )
+            make(unsafe { SystemCall::new(libc::SYS_fcntl, [number as usize, command as usize, 0]) })
         }
-        outcome => outcome,
+        outcome => outcome.inspect(|&it| super::real_file::note_reopened(it as c_int, flags)),
     })
 }
 

@@ -12,7 +12,6 @@
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
-mod appending;
 pub mod by_name;
 mod held;
 pub mod parked;

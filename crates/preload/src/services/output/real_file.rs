@@ -1,50 +1,42 @@
 //! Where the job's output is a file, a worker has that file, or a [spool](lockclock_sys::spool) in its place. With
 //! `--tag-output` it has a socket.
+//!
+//! A spool is a plain file: the kernel makes every call on it, and gives each opening its own offset and flags. Only what it cannot stand
+//! in for stops the job, which is a lock, and a read of bytes that it may not have.
 
-use super::{appending, inodes, is_spools, jobs_inodes};
+use super::{inodes, is_spools, jobs_inodes};
 use crate::base::context::{Flag, MAIN, is_rank};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::remote::{self, Carried, descriptors};
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
-use lockclock_sys::process::{FILES_VARIABLE, MADE_A_LOG};
+use lockclock_sys::process::FILES_VARIABLE;
 use lockclock_sys::spool::{self, is_spool};
-use rustix::fs::{FlockOperation, OFlags, fcntl_getfl, fcntl_setfl, flock, fstat, tell};
+use rustix::fs::{FlockOperation, flock, fstat};
 use rustix::io::Errno;
 use rustix::stdio::stdout;
-use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The most that is copied at once.
 const PIECE_BYTES: usize = 256 << 10;
+const BLOCK_BYTES: u64 = 512;
 const ROOM_POLL: Duration = Duration::from_millis(10);
 
 static IS_FILE: Flag = Flag::new();
 static IS_SPOOLED: Flag = Flag::new();
-/// As [`MADE_A_LOG`] says.
-pub static IS_MADE_A_LOG: Flag = Flag::new();
 static HAS_SOUGHT: Flag = Flag::new();
-/// The descriptor that this thread has last got for `/dev/stdout`, and its offset then.
-static REOPENED: AtomicI32 = AtomicI32::new(-1);
-static REOPENED_AT: AtomicU64 = AtomicU64::new(0);
+/// Whether the program has opened the spool for reading.
+static MAY_BE_READ: Flag = Flag::new();
 
 pub fn start() {
     let digits = std::env::var(FILES_VARIABLE).unwrap_or_default();
     IS_FILE.set(digits.contains('1'));
-    IS_MADE_A_LOG.set(digits.contains(MADE_A_LOG));
     IS_SPOOLED.set(is_spool(stdout()));
 }
 
 fn has_spool() -> bool {
     is_spools(stdout())
-}
-
-/// Whether the program's standard output is a spool.
-pub fn is_spooled() -> bool {
-    IS_SPOOLED.get()
-        && runtime::on_private_stack(|| remote::try_ask(MAIN, |()| has_spool(), ())) == Some(true)
 }
 
 /// To be told of each of the program's calls. It answers those that must not be made in a spool.
@@ -56,35 +48,45 @@ pub fn before(call: SystemCall) -> Emulated {
     }
     match call.number {
         SYS_write | SYS_writev if descriptor == STDOUT_FILENO => await_room(),
-        SYS_close if descriptor == REOPENED.load(Relaxed) => REOPENED.store(-1, Relaxed),
         // That would take memory, which nothing frees beyond the end.
-        SYS_fallocate if second as c_int == FALLOC_FL_KEEP_SIZE && state_of(descriptor).is_some() => {
+        SYS_fallocate if second as c_int == FALLOC_FL_KEEP_SIZE && length_of(descriptor).is_some() => {
             return Some(Ok(0));
         }
-        SYS_ftruncate => {
-            if let made @ Some(_) = before_cut(descriptor, u64::try_from(second as i64).ok()?) {
-                return made;
-            }
-        }
+        SYS_ftruncate if length_of(descriptor).is_some() => note_sought(),
+        _ if is_lock(call) && length_of(descriptor).is_some() => stop(format_args!(
+            "asked for a lock on its standard output, whose file this machine only stands in for; lock a file that it opens by name"
+        )),
         _ if descriptor == STDOUT_FILENO && may_overwrite(call) => note_sought(),
         _ => {}
     }
-    before_call_here(call)
+    before_call_here(call);
+    None
 }
 
-/// To be told of each call that this process makes for another thread. It answers those that must not be made.
-pub fn before_call_here(call: SystemCall) -> Emulated {
+/// To be told of each call that this process makes, for another thread too.
+pub fn before_call_here(call: SystemCall) {
+    use libc::*;
     let descriptor = call.arguments[0] as c_int;
-    if IS_SPOOLED.get()
-        && !HAS_SOUGHT.get()
-        && may_overwrite(call)
-        && super::is_printer()
-        && descriptor >= 0
-        && is_spools(borrow(descriptor))
-    {
+    let is_on_spool = || IS_SPOOLED.get() && descriptor >= 0 && is_spools(borrow(descriptor));
+    let reads = matches!(call.number, SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2);
+    if !HAS_SOUGHT.get() && may_overwrite(call) && super::is_printer() && is_on_spool() {
         note_sought();
+    } else if reads && MAY_BE_READ.get() && is_on_spool() && !is_whole(descriptor) {
+        stop(format_args!("read /dev/stdout, of which only the last part is at hand; open its file by name"));
     }
-    appending::before(call)
+}
+
+/// Whether a spool has all of its file, and is too short for any piece to be freed.
+fn is_whole(spool: c_int) -> bool {
+    let status = runtime::on_private_stack(move || fstat(borrow(spool)));
+    status
+        .is_ok_and(|it| it.st_size as u64 <= (it.st_blocks as u64 * BLOCK_BYTES).min(2 * spool::PIECE_BYTES))
+}
+
+fn is_lock(call: SystemCall) -> bool {
+    use libc::*;
+    let commands = [F_GETLK, F_SETLK, F_SETLKW, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW];
+    call.number == SYS_flock || call.number == SYS_fcntl && commands.contains(&(call.arguments[1] as c_int))
 }
 
 fn may_overwrite(call: SystemCall) -> bool {
@@ -103,20 +105,11 @@ fn note_sought() {
     HAS_SOUGHT.set(true);
 }
 
-/// A descriptor of the spool.
-#[derive(Serialize, Deserialize)]
-struct State {
-    appends: bool,
-    offset: u64,
-    length: u64,
-}
-
-/// That of one of the program's descriptors, if it leads to the spool.
-fn state_of(descriptor: c_int) -> Option<State> {
+/// The spool's length, if one of the program's descriptors leads to that.
+fn length_of(descriptor: c_int) -> Option<u64> {
     let find = |descriptor: c_int| {
         let file = Some(borrow(descriptor)).filter(|&it| is_spools(it))?;
-        let appends = fcntl_getfl(file).ok()?.contains(OFlags::APPEND);
-        Some(State { appends, offset: tell(file).ok()?, length: fstat(file).ok()?.st_size as u64 })
+        Some(fstat(file).ok()?.st_size as u64)
     };
     at_owner(descriptor, find, descriptor)?
 }
@@ -129,49 +122,28 @@ fn at_owner<A: Carried, R: Carried>(descriptor: c_int, work: fn(A) -> R, argumen
     }
 }
 
-/// Notes that the program has been given this duplicate for `/dev/stdout`, which it had opened with these flags.
+/// Notes that the program has got this descriptor by opening one of its streams by name, with these flags.
 pub(super) fn note_reopened(descriptor: c_int, flags: c_int) {
-    super::flush_own();
-    at_owner(descriptor, appending::note, (descriptor, flags));
-    REOPENED_AT.store(state_of(descriptor).map_or(0, |it| it.offset), Relaxed);
-    REOPENED.store(descriptor, Relaxed);
-}
-
-fn before_cut(descriptor: c_int, length: u64) -> Emulated {
-    let spool = state_of(descriptor)?;
-    let origin = if descriptor == REOPENED.load(Relaxed) { REOPENED_AT.load(Relaxed) } else { 0 };
-    if origin > 0 && !HAS_SOUGHT.get() && length < spool.offset {
-        // It counts from where it has opened the file. Fortran's runtime so cuts off what follows its first record.
-        if origin + length == spool.length {
-            return Some(Ok(0));
-        }
-        stop(format_args!(
-            "shortened /dev/stdout, which has other output too; print to standard output itself"
-        ));
+    let Some(length) = IS_SPOOLED.get().then(|| length_of(descriptor)).flatten() else { return };
+    if flags & libc::O_ACCMODE != libc::O_WRONLY {
+        at_owner(descriptor, |()| MAY_BE_READ.set(true), ());
     }
-    // Others may have appended to such a file, so the spool's lengths are not its own.
-    if spool.appends && !IS_MADE_A_LOG.get() && length < spool.length {
-        stop(format_args!(
-            "shortened its standard output, which is a file that is appended to; redirect it by > and not by >>"
-        ));
+    // It writes from the first byte on, which needs no seek.
+    if length > 0 && flags & libc::O_APPEND == 0 {
+        note_sought();
     }
-    note_sought();
-    None
 }
 
 /// Has the spool's reader keep what the program may come back to.
 fn keep_pieces((): ()) {
     if has_spool() {
-        let end_log = || fcntl_setfl(stdout(), fcntl_getfl(stdout())? - OFlags::APPEND);
         rustix::io::retry_on_intr(|| flock(stdout(), FlockOperation::LockShared))
-            .and_then(|()| if IS_MADE_A_LOG.get() { end_log() } else { Ok(()) })
             .unwrap_or_else(|error| runtime::fatal(format_args!("cannot lock the output's spool: {error}")));
     }
 }
 
 /// Waits while the spool's reader is far behind, as it would for a pipe's.
 pub(super) fn await_room() {
-    const BLOCK_BYTES: u64 = 512;
     let is_full = || fstat(stdout()).is_ok_and(|it| it.st_blocks as u64 * BLOCK_BYTES > spool::MAX_BYTES);
     while IS_SPOOLED.get() && runtime::on_private_stack(is_full) && has_spool() {
         Deadline::after(ROOM_POLL).sleep();

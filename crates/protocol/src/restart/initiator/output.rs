@@ -5,7 +5,9 @@
 //! incarnation begins from the last checkpoint. That record is forgotten only by the commit of a later cut, which has that output.
 
 use super::{Initiator, unfinished};
-use crate::restart::{Driver, Gathering, Note, Order, OutputFile, Over, Rewrite, State};
+use crate::restart::{
+    Driver, Entry, Gathering, Note, Order, OutputFile, Over, Remark, Rewrite, Showing, State, unshown,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,18 +36,89 @@ impl<D: Driver> Initiator<'_, D> {
     /// Stops the job if its output would go on without what a filter on another machine has kept.
     pub(super) fn check_filter(&self) -> Result<(), Over> {
         let (term, manifest) = (self.term, &self.manifest);
-        // The filters of an earlier command have ended.
+        // The filters of an earlier command have ended, or have been lost with it.
         let logged = manifest.filtered_at.filter(|_| manifest.id.founder == term.incarnation().founder.boot);
         let filtered_at = term.change(|state| {
             state.agreement.note_filtered(manifest.output_offset, logged);
             state.agreement.filtered_at()
         })?;
         let Some(lost) = filtered_at.filter(|&it| it != term.me()) else { return Ok(()) };
+        // The manifest may be from before the filter kept any.
+        term.keep(Entry::Shown(term.change(|state| state.agreement.shown())?))
+            .map_err(|what| term.stop(what))?;
         Err(term.stop(format!(
             "{} was lost, and the filter that its task pipes the output through may have kept part of that; \
              filter the output of srun instead",
             term.host(lost)
         )))
+    }
+
+    /// The count of the bytes that are known to have been shown, and what follows them of the output that is due.
+    fn unconfirmed(&self) -> Result<(u64, &[u8]), Over> {
+        let manifest = &self.manifest;
+        let shown = self.term.change(|state| state.agreement.shown())?.max(manifest.output_offset);
+        Ok((shown, unshown(manifest.due_output(), manifest.output_offset, shown)))
+    }
+
+    /// In a job that resumes: finds from which byte to print, by a record, the output's file or the user's word. Without any, it stops.
+    /// If it `has_begun`, an earlier initiator has found that, but may have been lost before it had told the others.
+    pub(super) fn settle_resumed_output(&self, has_begun: bool) -> Result<(), Over> {
+        let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
+        if manifest.id.founder == term.incarnation().founder.boot {
+            return Ok(());
+        }
+        let left = term.change(|state| state.outlet.left)?;
+        let (shown, rest) = self.unconfirmed()?;
+        let end = shown + rest.len() as u64;
+        let is_settled = left == Showing::Settled(term.incarnation().number.wrapping_sub(1));
+        let is_filtered = left == Showing::Filtered || manifest.filtered_at.is_some();
+        let in_file = || {
+            let (file, destination) = manifest.output_file.as_ref().zip(rules.output_file)?;
+            file.count_taken(destination, (shown, rest), |bytes| term.read_output_file(bytes))
+        };
+        let from = match rules.wishes.print_from {
+            Some(from) if (shown..=end).contains(&from) => Ok(from),
+            Some(from) => {
+                Err(format!("the output can go on only from a byte between {shown} and {end}, not {from}"))
+            }
+            None if is_settled => Ok(shown),
+            None if is_filtered => Err(format!(
+                "the filter that a task piped the output through may have been lost with part of the first {shown} bytes, \
+                 which cannot come again; to go on without that, give --print-from {shown}"
+            )),
+            None if rest.is_empty() => Ok(shown),
+            None => {
+                planted::bug!(DoubtfulOutputRepeated => return Ok(()));
+                in_file().map(|count| shown + count).ok_or(format!(
+                    "the job was stopped while it showed output, so its reader has between {shown} and {end} bytes of all that \
+                     it has printed; say how many by --print-from"
+                ))
+            }
+        };
+        let from = from.or_else(|what| if has_begun { Ok(shown) } else { Err(term.stop(what)) })?;
+        term.change(|state| state.agreement.note_shown(from))
+    }
+
+    /// Without a head, an initiator that was lost may have shown more than it had told of. Then the job stops if it can be resumed,
+    /// and otherwise shows that again, and will not end with 0.
+    pub(super) fn settle_lost_output(&self) -> Result<(), Over> {
+        let (term, rules, incarnation) = (self.term, self.term.rules(), self.term.incarnation());
+        let (shown, rest) = self.unconfirmed()?;
+        let since = term.change(|state| state.outlet.leads_since)?;
+        let has_led_all = since.is_some_and(|it| it <= self.manifest.id.incarnation);
+        if rest.is_empty() || rules.has_head || !incarnation.has_lost() || has_led_all {
+            return Ok(());
+        }
+        let bytes = rest.len() as u64;
+        if rules.has_data {
+            return Err(term.stop(format!(
+                "a lost machine may have shown the {bytes} bytes of output after the first {shown}, so the job stops at checkpoint {}; \
+                 go on with --resume, and say by --print-from how many bytes the reader has",
+                self.manifest.cost.count
+            )));
+        }
+        term.say(Remark::MayRepeat(bytes));
+        term.change(|state| *state.agreement.repeats() += bytes)
     }
 
     /// Waits until something `is_due`, but no longer than `patience`, and gathers output meanwhile. Tells whether it is.

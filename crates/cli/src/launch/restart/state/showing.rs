@@ -20,7 +20,7 @@ const NO_DAEMON: &str = "Slurm's process on this machine has died, so the machin
 /// Writes the output that begins at `offset` to this process's own, but for what has been shown.
 pub fn show(term: &Term, offset: u64, output: &[u8]) {
     let warden = &term.warden;
-    match warden.with(|state| (state.has_lost_srun, state.logic.is_output_cut)) {
+    match warden.with(|state| (state.has_lost_srun, state.logic.outlet.is_cut())) {
         (true, _) => return adjourn(term),
         (_, true) => return,
         _ => {}
@@ -38,9 +38,13 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
     };
     let is_stopping = || warden.with(|state| state.has_had_sigterm());
     let outcome = match write_output_in_steps(rest, note, is_stopping) {
-        Err(Cut::Stalled(count)) => return term.cut_output(start + relay.map_or(count as u64, |_| 0)),
-        Err(Cut::Broken) if is_stopping() => return warden.with(|state| state.logic.is_output_cut = true),
-        Err(Cut::Broken) => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
+        Err(Cut::Stalled(count)) => {
+            return term.cut_output(start + relay.map_or(count as u64, |_| 0), relay.is_none() || count == 0);
+        }
+        Err(Cut::Broken(count)) if is_stopping() => {
+            return warden.with(|state| state.logic.outlet.cut(count == 0));
+        }
+        Err(Cut::Broken(_)) => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
         Ok(()) if warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
         Ok(()) => Ok(()),
     };
@@ -49,10 +53,10 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
         let printer = (ends.is_relayed || ends.output_file.is_some()).then(relay::local_srun).flatten();
         match relay.await_delivery(printer, is_stopping) {
             Delivery::Done => {}
-            Delivery::Unconfirmed => return term.cut_output(start),
+            Delivery::Unconfirmed => return term.cut_output(start, false),
             Delivery::NoSrun if warden.folder.is_some() => {
                 say(NO_SRUN);
-                term.cut_output(start);
+                term.cut_output(start, false);
                 warden.with(|state| state.has_lost_srun = true);
                 return adjourn(term);
             }

@@ -1,0 +1,78 @@
+//! What an initiator knows of output that it has handed on, and that is not known to have been shown.
+//!
+//! Only the reader knows how much of that it has. So the job never shows it again unless the user has said from where, or ends badly for it.
+//!
+//! Why it is safe. Only initiators hand output on, and each has its incarnation's number on disk before it does. One that leaves nothing in doubt
+//! writes that with its number, when the job has ended. This counts only in the very next incarnation. No record means doubt.
+
+use super::Agreement;
+use serde::{Deserialize, Serialize};
+
+/// What a disk says besides the count of the bytes that have been shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Showing {
+    /// More may have been.
+    #[default]
+    UnderWay,
+    /// And a filter may have kept some of those that count.
+    Filtered,
+    /// The job has ended in this incarnation, and the count is exact.
+    Settled(u32),
+}
+
+/// One warden's.
+#[derive(Default)]
+pub struct Outlet {
+    /// What the job that this one resumes has left on its disk.
+    pub(super) left: Showing,
+    /// Whether it has recovered a checkpoint, which comes after all doubt that was left has been settled.
+    pub(super) has_begun: bool,
+    /// Its incarnation, and since which it has led every one.
+    number: u32,
+    pub(super) leads_since: Option<u32>,
+    /// Whether it has come to show output in that incarnation, and so has settled all earlier doubt.
+    pub(super) is_open: bool,
+    /// Where the output ends that it may have handed on.
+    offered: u64,
+    is_cut: bool,
+}
+
+impl Outlet {
+    pub(super) fn enter(&mut self, number: u32, leads: bool) {
+        let since = self.leads_since.filter(|_| number == self.number + 1);
+        (self.number, self.leads_since, self.is_open) =
+            (number, leads.then(|| since.unwrap_or(number)), false);
+    }
+
+    /// Whether the reader has gone since SIGTERM came, so that the rest is kept for the job that resumes.
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
+    /// Notes that it has. The count of what has been shown `is_exact`, or else the reader may have more.
+    pub fn cut(&mut self, is_exact: bool) {
+        if !std::mem::replace(&mut self.is_cut, true) && is_exact {
+            self.offered = 0;
+        }
+    }
+
+    /// Notes that the output up to `end` is about to be handed on.
+    pub(super) fn offer(&mut self, end: u64) {
+        if !self.is_cut {
+            self.offered = self.offered.max(end);
+        }
+    }
+
+    pub(super) fn showing(&self, agreement: &Agreement) -> Showing {
+        let ending = agreement.ending().filter(|_| !agreement.has_given_up());
+        // The signal that stops a job may end a filter too, with what that has kept.
+        let is_whole = ending.is_some_and(|it| it.status == 0 || agreement.filtered_at().is_none());
+        if is_whole && self.is_open && self.offered <= agreement.shown() {
+            Showing::Settled(self.number)
+        } else if agreement.filtered_at().is_some() {
+            Showing::Filtered
+        } else {
+            Showing::UnderWay
+        }
+    }
+}
