@@ -1,0 +1,29 @@
+# One queue of tests
+
+## The problem
+
+CI took 47 to 65 minutes for about 12 minutes of work on 32 cores. Stages and 31 test binaries ran in turn, in ten equal slots, and half of those only waited for the product's timeouts.
+
+## What was chosen
+
+| Question | Options | Choice |
+|---|---|---|
+| The queue | A script of our own, which could admit by the load of the moment; or nextest | nextest. `threads-required` and `priority` are generated for each run from tests/costs.tsv. Admitting by load needs no table, but a test compiles for a second before its storm begins, so too many would be let in |
+| Repeats of suites | A binary that lists its siblings' tests; a second `[[test]]` of the same path; a link | A link. Siblings cannot be told from stale builds, and Cargo warns of a shared path at each call. The harness reads the mode from its executable's name |
+| Which repeats stay | By suite; or by what the test did | By what it did. The harness notes a signal or a cluster that it can strike, and takes words such as "kill" in a command or its errors for a fault too. It errs towards keeping, and a repeat that has never been measured stays |
+| The simulator's 2,700 seeds on one thread | Cut them into tests of 100; or leave them | Left. The longest start first and this takes one core, so it ends before the queue does, and its assertions on the totals stay as they are |
+| The tests' own build | `quick` with unwinding; or `sim` | `sim`, with only `protocol`, `memory` and the simulator optimised. Unit tests thereby gain debug assertions and overflow checks |
+
+The first run of the queue died at test 2,072 of 3,569, when other builds filled the disk. The three failures before that were of the same cause.
+
+## Thin LTO
+
+`make product` took 253 s on four cores with thin LTO and eight units, and 449 to 485 s on 32 cores with fat LTO. Five alternate runs on 32 quiet cores, of `d0c2060c` with fat and `e45bfee0` with thin:
+
+| | Fat | Thin |
+|---|---|---|
+| `survey` on six nodes, s | 4.55; 4.60; 4.63; 4.74; 5.24 | 4.57; 4.59; 4.61; 4.79; 5.45 |
+| `records`, 8 nodes and 64 workers, `release`, thousands a second | 26.7; 29.1; 29.3; 29.7; 30.4 | 27.4; 27.5; 27.6; 28.4; 28.4 |
+| the same under `auto` | 115; 118; 121; 121; 124 | 106; 106; 109; 110; 114 |
+| 4 nodes and 8 workers, `auto` | 49.8; 50.7; 50.7; 51.1; 51.8 | 43.4; 45.3; 45.3; 45.4; 46.8 |
+
