@@ -85,7 +85,8 @@ RULES = {
         options=("--run-ahead", *SOON), ends=NOT_ZERO, says="rank|thread", reaches="did-abandon-1", apart=True
     ),
     "atomic_outlives_its_machine": Rule(options=GO_ON, apart=True),
-    "atomic_in_a_dead_section": Rule(options=GO_ON, ends=STOPPED, says="cannot be discarded", too_late="granted"),
+    "atomic_in_a_dead_section": Rule(options=GO_ON),
+    "used_atomic_in_a_dead_section": Rule(options=GO_ON, ends=STOPPED, says="cannot be discarded", too_late="granted"),
     "dies_just_after_a_failed_swap": Rule(options=GO_ON),
     "files_die_with_their_opener": Rule(options=GO_ON),
     "reader_is_freed_when_the_openers_machine_dies": Rule(options=GO_ON, apart=True),

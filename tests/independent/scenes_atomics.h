@@ -74,9 +74,17 @@ SCENE(atomic_outlives_its_machine) {
     EXPECT(ADD(&s->word[0], 0), 1), expect_bulk(s->bulk, 20 * PAGE, 7);
 }
 
-/* The atomic's own change is saved, and the section's other writes are not. So the job must stop before anybody has the lock. */
+/* The atomic's change is discarded with the section's other writes. */
 SCENE(atomic_in_a_dead_section) {
-    if (role == 1) s->word[2] = 1, lock(A), s->word[1] = 1, ADD(&s->word[0], 1), s->word[3] = 1;
+    if (role == 1) lock(A), s->word[1] = 1, ADD(&s->word[0], 1), s->word[3] = 1;
+    bury_the_writer(role);
+    if (role == 0) UNDER(A, EXPECT(ADD(&s->word[0], 0), 0), EXPECT(s->word[1], 0), EXPECT(s->word[3], 0));
+}
+
+/* Another has gone on from the change, and the section's last write is lost. So the job must stop before anybody has the lock. */
+SCENE(used_atomic_in_a_dead_section) {
+    if (role == 1) s->word[2] = 1, lock(A), s->word[1] = 1, ADD(&s->word[0], 1), tell("added"), hear("used"), s->word[3] = 1;
+    if (role == 2) hear("added"), EXPECT(ADD(&s->word[0], 1), 1), tell("used");
     bury_the_writer(role);
     if (role == 0) UNDER(A, tell("granted"));
 }

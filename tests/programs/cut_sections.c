@@ -1,7 +1,7 @@
 /* Ranks with an atomic or an initialiser within a section. Rank 1 prints its process's number where it is to be killed, and the others
- * then take its lock.
+ * then take its lock. With `cut`, rank 0 first waits for the change and goes on from it.
  *
- * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|deepens|added|stored [early] */
+ * cut_sections word|large|once within|beside|inner|waits|after|exits|robust|nested|deepens|resumed|anew [cut] [early] */
 #include <errno.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -14,8 +14,25 @@ struct large { long length, rest[3]; };
 static struct { pthread_mutex_t lock, other; pthread_cond_t never; pthread_once_t once; long pick; struct large size; } *list;
 static char **words;
 
-static int is(const char *word) { return !strcmp(words[1], word) || !strcmp(words[2], word); }
+static int is(const char *word) {
+    for (char **given = words + 1; *given; given++)
+        if (!strcmp(*given, word)) return 1;
+    return 0;
+}
+
+static void cue(const char *name) { fclose(fopen(name, "w")); }
+static void await(const char *name) { while (access(name, F_OK)) usleep(1000); }
 static void lengthen(void) { list->size.length = 1; }
+
+static void use(void) {
+    struct large size;
+    await("changed");
+    if (is("word")) size.length = __atomic_load_n(&list->size.length, __ATOMIC_RELAXED);
+    if (is("large")) __atomic_load(&list->size, &size, __ATOMIC_SEQ_CST);
+    if (is("once")) pthread_once(&list->once, abort), size = list->size;
+    if (size.length != 1) abort();
+    cue("used");
+}
 
 static void hold(void) {
     pthread_mutexattr_t robust;
@@ -27,15 +44,15 @@ static void hold(void) {
     if (is("word")) __atomic_fetch_add(&list->size.length, 1, __ATOMIC_RELAXED);
     if (is("large")) __atomic_store(&list->size, &(struct large){.length = 1}, __ATOMIC_SEQ_CST);
     if (is("once")) pthread_once(&list->once, lengthen);
+    if (is("cut")) cue("changed"), await("used");
     if (is("nested")) pthread_mutex_lock(&list->other);
-    if (!words[3]) list->pick = 1;
+    if (!is("early")) list->pick = 1;
     if (is("deepens")) pthread_mutex_lock(&list->other), list->size.rest[0] = 1;
     if (is("beside")) pthread_mutex_lock(&list->other), pthread_mutex_unlock(&list->other);
     if (is("inner") || is("after")) pthread_mutex_unlock(&list->lock);
     if (is("waits")) pthread_cond_timedwait(&list->never, &list->lock, &(struct timespec){0}), list->pick = 2;
-    fclose(fopen("held", "w"));
+    cue("held");
     if (is("exits") || is("robust") || is("nested") || is("deepens")) exit(0);
-    while ((is("added") || is("stored")) && access("changed", F_OK)) usleep(1000);
     printf("%d\n", getpid());
     fflush(stdout);
     for (;;) pause();
@@ -45,19 +62,19 @@ int main(int argc, char **argv) {
     words = argv;
     list = lockclock_region("list", sizeof *list);
     lockclock_handles_deaths();
-    if (!is("resumed")) {
+    if (is("anew")) {
+        if (lockclock_rank() == 0) pthread_mutex_init(&list->lock, NULL);
+        lockclock_barrier();
+    } else if (!is("resumed")) {
         if (lockclock_rank() == 1) hold();
         if (is("robust")) lockclock_barrier();
-        while (access("held", F_OK)) usleep(1000);
-    }
-    if (lockclock_rank() == 0 && (is("added") || is("stored"))) {
-        if (is("added")) __atomic_fetch_add(&list->size.length, 1, __ATOMIC_RELAXED);
-        else __atomic_store_n(&list->size.length, 1, __ATOMIC_RELAXED);
-        fclose(fopen("changed", "w"));
+        if (lockclock_rank() == 0 && is("cut")) use();
+        await("held");
     }
     if (is("exits") || is("nested") || is("deepens")) {
         lockclock_barrier();
         dprintf(1, "found %ld %ld\n", list->size.length, list->pick);
+        if (!list->size.length) return pthread_mutex_lock(&list->lock) || pthread_mutex_unlock(&list->lock);
         return pthread_mutex_trylock(&list->lock) != EBUSY || (is("nested") && pthread_mutex_trylock(&list->other) != EBUSY);
     }
     if (pthread_mutex_lock(&list->lock) == EOWNERDEAD && !pthread_mutex_consistent(&list->lock)) dprintf(1, "repaired\n");

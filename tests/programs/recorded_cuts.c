@@ -1,6 +1,5 @@
 /* Threads, or with -DRANKS ranks, append to lists under their mutexes, and record what they see in the file `record`. A list's length is
- * atomic, and each third entry is counted by an initialiser. Workers are killed at places that the seed chooses: all but the last
- * where their sections can be discarded.
+ * atomic, and each third entry is counted by an initialiser. Workers are killed at places that the seed chooses.
  *
  * recorded_cuts SEED */
 #include <fcntl.h>
@@ -34,10 +33,10 @@ static void *work(void *given) {
     long me = (long)given;
     unsigned dice = seed * WORKERS + me;
     int last_turn = me >= 1 && me <= VICTIMS ? 2 * me + (me == VICTIMS) * 3 : TURNS;
-    int last_place = me == VICTIMS ? seed % PLACES : rand_r(&dice) % COUNTED;
+    int last_place = (seed + me) % PLACES;
     for (int turn = 0; turn < TURNS; turn++) {
         long entry = 1 + me * TURNS + turn;
-#define PASS(place) if (turn == last_turn && place == last_place) record(me, place < COUNTED ? "dies" : "dies-cut", entry), raise(SIGKILL)
+#define PASS(place) if (turn == last_turn && place == last_place) record(me, "dies", entry), raise(SIGKILL)
         list = &lists[rand_r(&dice) % LISTS];
         pthread_mutex_lock(&list->lock);
         record(me, "sees", 0);

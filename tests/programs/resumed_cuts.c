@@ -1,7 +1,10 @@
 /* Rank 1 raises a count within a section, and something else then happens that the story names. It prints its process's number where the
  * job is to be ended. A job that resumes prints the count and what has followed from it, and then takes that section's lock.
  *
- * resumed_cuts STORY | resumed | repaired */
+ * If it is `repaired` it sets that lock up anew first. If it is `raised` it then gives the counts the values that story `open` had left.
+ * Archives of tests/stored have this region, so its layout must stay.
+ *
+ * resumed_cuts STORY | resumed | repaired | raised */
 #include <lockclock.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -88,7 +91,7 @@ static void follow(void) {
 int main(int argc, char **argv) {
     story = argv[1];
     all = lockclock_region("all", sizeof *all);
-    if (!is("resumed") && !is("repaired")) {
+    if (!is("resumed") && !is("repaired") && !is("raised")) {
         lockclock_rank() ? hold() : follow();
         for (;;) pause();
     }
@@ -98,4 +101,5 @@ int main(int argc, char **argv) {
     pthread_mutex_unlock(&all->inner);
     if (is("repaired")) pthread_mutex_init(&all->lock, NULL);
     pthread_mutex_lock(&all->lock), dprintf(1, "locked\n"), pthread_mutex_unlock(&all->lock);
+    if (is("raised")) __atomic_store_n(&all->earlier, 1, ORDER), __atomic_store_n(&all->large.count, 2, ORDER);
 }

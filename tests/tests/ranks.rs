@@ -146,7 +146,6 @@ cases! {
         do_so_in_a_second_thread on 3, 3;
         do_so_in_many_threads_at_once on 3, 3;
         are_given_up_while_another_thread_waits_at_a_barrier on 2, 2;
-        do_not_make_closing_a_log_a_publication on 2, 2;
     }
     signals {
         own_handlers_get_only_real_faults on 2, 2;

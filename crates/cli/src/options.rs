@@ -105,6 +105,9 @@ pub struct RunOptions {
     /// With --resume and restart: the output's reader has so many bytes of all that the job has printed; a job that cannot tell asks
     #[arg(long, requires = "resume", value_name = "BYTE")]
     pub print_from: Option<u64>,
+    /// Resume ranks even if their data has a part of a critical section, or may lack the last writes
+    #[arg(long, requires = "resume")]
+    pub repair: bool,
     /// A file that holds the job's secret: 16 bytes or more, and closed to other users [default: a fresh secret]
     #[arg(long, value_name = "F")]
     pub key_file: Option<PathBuf>,
@@ -224,6 +227,10 @@ impl RunOptions {
 
     /// Refuses the combinations of options that belong to none of the regimes.
     fn regime(&self) -> anyhow::Result<Regime> {
+        ensure!(
+            !(self.repair && matches!(self.on_failure, OnFailure::Restart)),
+            "--repair is for the regions of ranks, and not for the checkpoints of --on-failure restart"
+        );
         let on_failure = match self.on_failure {
             OnFailure::Stop => job::OnFailure::Stop,
             OnFailure::Continue => job::OnFailure::Continue,

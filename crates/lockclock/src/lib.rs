@@ -17,11 +17,11 @@ extern crate self as lockclock;
 
 mod barrier;
 mod condvar;
+#[doc(hidden)]
+mod format_15;
 mod heap;
 #[doc(hidden)]
 pub mod interpose;
-#[doc(hidden)]
-pub mod ledger;
 mod marked;
 mod mutex;
 mod panics;

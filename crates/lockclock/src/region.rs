@@ -42,7 +42,7 @@ pub fn mark_scratch<T>(memory: *const [T]) {
 
 fn address(question: Question) -> Result<NonNull<u8>, Error> {
     let answer = runtime::call(Call::Ask(question))?;
-    crate::ledger::settle();
+    crate::format_15::apply_ledger();
     crate::interpose::guard_locks();
     crate::panics::count();
     match answer {

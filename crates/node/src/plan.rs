@@ -5,6 +5,7 @@ use crate::program::Earlier;
 use crate::seal::JobKey;
 use crate::standing::Standing;
 use lockclock_marking::policy::Policy;
+use lockclock_protocol::disk::Opening;
 use lockclock_protocol::job::Job;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -61,4 +62,13 @@ pub struct Data {
     pub resume: bool,
     /// Whether to start afresh if nothing is.
     pub may_be_new: bool,
+    /// Whether to go on even from what may be in need of repair.
+    pub repair: bool,
+}
+
+impl Data {
+    pub(crate) fn opening(&self) -> Opening {
+        let Self { resume, may_be_new, repair, .. } = *self;
+        Opening { resume, may_be_new, repair }
+    }
 }

@@ -649,7 +649,7 @@ mod tests {
             waker,
         )
         .unwrap();
-        workers.start(&Welcome { worker, job, start: Vec::new(), run: 0 }).unwrap();
+        workers.start(&Welcome { worker, job, start: Vec::new(), run: 0, repairs: false }).unwrap();
         workers.stop(Stop::AfterFlush);
         await_some(|| workers.poll_started()).1.unwrap();
         assert_eq!(await_some(|| workers.reap(worker)).exit, Exit::Signal(JOB_ENDED));

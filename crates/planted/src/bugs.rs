@@ -126,6 +126,28 @@ pub enum Bug {
     SeatHidesHeldBackBytes,
     /// Such bytes are let go at their worker's death, though it had saved them and they are not yet in their pages.
     HeldBackBytesDieUnpublished,
+    /// Nobody asks for an atomic's change that another section holds back, however long the wait.
+    SectionNeverCut,
+    /// A section is cut as soon as anybody waits for its atomic.
+    CutAtOnce,
+    /// A long wait for any of its bytes cuts it.
+    PlainBytesCutSection,
+    /// Its bytes are published before the registry has logged the cut.
+    CutPublishedUnlogged,
+    /// They are let go before they are in their pages.
+    CutBytesFreedUnpublished,
+    /// Their worker is not told, and goes on seeing them over what others have stored since.
+    HolderNotToldOfCut,
+    /// An inner unlock ends the cut, though the outer section has published bytes that are unsaved.
+    AnyUnlockEndsCut,
+    /// The unlock returns before the registry has logged the cut's end.
+    UnlockReturnsWhileCut,
+    /// A new epoch drops the request to log either.
+    CutNotAskedAgain,
+    /// A job resumes from disks that have a part of a section.
+    CutSectionResumed,
+    /// A job resumes a killed one from a folder that has been put back, though no other can vouch for it.
+    CopiedFolderTrusted,
     /// The old bytes are stamped anew before a store over such bytes is made, so a death in between leaves them the latest.
     StampedBeforeOverwritten,
     /// Such a store is left to be found by comparing, which misses the values that were there.

@@ -3,7 +3,7 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::base::{cuts, outer_sections, stack};
+use crate::base::{outer_sections, stack};
 use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
@@ -17,11 +17,10 @@ pub const ALL: Duties = Duties {
     told: streams::discard_all,
     in_passing: || hand_over(&Call::Publish),
     in_run: || pass_on(&Call::Publish),
-    before_rpc: before_waiting,
+    before_rpc: atomics::kept::give_up_quietly,
     before_watch: |must_wait| {
-        if (atomics::kept::has_one() || cuts::holds_initialiser_back()) && atomics::is_worker() && must_wait()
-        {
-            before_waiting();
+        if atomics::kept::has_one() && atomics::is_worker() && must_wait() {
+            atomics::kept::give_up_quietly();
         }
     },
     before_environment: settings::follow_after_interrupt,
@@ -29,7 +28,6 @@ pub const ALL: Duties = Duties {
 
 pub fn before(call: &Call) {
     atomics::kept::give_up();
-    cuts::before(call);
     hand_over(call);
     mappings::unsaved::before(call);
     mappings::transfers::note_call(call);
@@ -38,12 +36,6 @@ pub fn before(call: &Call) {
     atomics::spinning::note_progress();
     outer_sections::before(call);
     stack::before(call);
-}
-
-/// Gives up what another thread may need before it can end a wait of this one's.
-fn before_waiting() {
-    atomics::kept::give_up_quietly();
-    cuts::before_waiting();
 }
 
 fn after() {

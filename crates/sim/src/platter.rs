@@ -88,9 +88,18 @@ pub struct Platter {
     pub forgets: Rc<Cell<bool>>,
     /// Changes that it has been asked to make.
     pub changes: Rc<Cell<u64>>,
+    /// How often its files have been copied on their way here.
+    copyings: u128,
 }
 
 impl Platter {
+    /// Another disk, with a copy of each file as it is now.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        let contents = Rc::new(self.contents.as_ref().clone());
+        Self { contents, copyings: self.copyings + 1, ..Self::default() }
+    }
+
     fn change(&self, change: impl FnOnce(&mut BTreeMap<u64, File>)) -> io::Result<()> {
         self.changes.update(|changes| changes + 1);
         if let Some(fuse) = self.fuse.get() {
@@ -108,6 +117,10 @@ impl Platter {
 impl Folder for Platter {
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
         Ok(self.contents.borrow().0.iter().map(|(&number, file)| (number, file.bytes.len() as u64)).collect())
+    }
+
+    fn birth(&mut self, _: u64) -> io::Result<u128> {
+        Ok(self.copyings)
     }
 
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()> {

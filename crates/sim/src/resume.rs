@@ -101,6 +101,7 @@ impl Saga {
         let data = Data {
             platters: self.platters.clone(),
             earlier: self.oracle.take(),
+            repairs: false,
             slack: self.dice.pick(&[500, 8000, 200_000]),
             latency: Duration::from_micros(self.dice.pick(&[20, 500, 5000])),
             fuse,

@@ -137,7 +137,8 @@ static void by_a_logs_length(void) {
     }
 }
 
-static void a_log_saves_no_part_of_a_section(void) {
+/* With a size, the job is one that ends with any of its ranks. The log then saves the section so far, which the exit leaves locked. */
+static void an_exit_after_a_line_to_a_log(void) {
     struct { pthread_mutex_t mutex; long half; } *shared = region("shared", sizeof *shared);
     if (rank == 0) {
         OK(pthread_mutex_lock(&shared->mutex));
@@ -147,9 +148,14 @@ static void a_log_saves_no_part_of_a_section(void) {
         return;
     }
     while (access("log", F_OK)) usleep(1000);
+    if (size) {
+        lockclock_barrier();
+        EQUAL(pthread_mutex_trylock(&shared->mutex), EBUSY), EQUAL(shared->half, 1);
+        return;
+    }
     OK(pthread_mutex_lock(&shared->mutex));
     EQUAL(shared->half, 0);
     OK(pthread_mutex_unlock(&shared->mutex));
 }
 
-MAIN(CASE(by_pipes_sockets_signals_and_files), CASE(by_a_child), CASE(by_a_logs_length), CASE(a_log_saves_no_part_of_a_section))
+MAIN(CASE(by_pipes_sockets_signals_and_files), CASE(by_a_child), CASE(by_a_logs_length), CASE(an_exit_after_a_line_to_a_log))

@@ -18,15 +18,19 @@ static void raw_exit(void) {
     EQUAL(pthread_mutex_trylock(&bank->mutex), EBUSY);
 }
 
-/* Rank 0 becomes another program in a section of which an atomic count has been saved, and the entry that it counts has not. */
+/* Rank 0 becomes another program in a section whose atomic count rank 1 has gone on from, unless the size is 2. With 1 it unlocks first. */
 static void raw_exec(void) {
     struct { pthread_mutex_t mutex; _Atomic int length; volatile long entries[1]; } *list = region("list", sizeof *list);
     if (rank == 0) {
         OK(pthread_mutex_lock(&list->mutex));
-        list->entries[list->length++] = 7;
-        if (size) OK(pthread_mutex_unlock(&list->mutex));
+        int index = list->length++;
+        while (size != 2 && access("seen", F_OK)) usleep(1000);
+        list->entries[index] = 7;
+        if (size == 1) OK(pthread_mutex_unlock(&list->mutex));
         OK(syscall(SYS_execve, "/bin/true", (char *[]){"true", NULL}, environ));
     }
+    while (size != 2 && !list->length) usleep(1000);
+    OK(close(creat("seen", 0600)));
     BARRIER();
     EQUAL(list->entries[0], 7 * list->length);
 }

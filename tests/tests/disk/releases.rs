@@ -2,7 +2,7 @@
 
 use crate::bank::Bank;
 use crate::stoppable::black_out;
-use lockclock_tests::{eventually, installed, repository};
+use lockclock_tests::{Finished, eventually, installed, repository};
 use std::fs;
 
 /// Replaces the data with an archive's.
@@ -29,7 +29,7 @@ fn assert_whole(bank: &Bank, count: u64) {
 fn what_a_job_that_ended_has_left_opens_whole_and_can_be_added_to() {
     if installed(&["xz"]) {
         let bank = Bank::new();
-        for name in ["format-11", "format-13"] {
+        for name in ["format-11", "format-13", "format-15"] {
             unpack(&bank, name);
             assert_whole(&bank, 60);
             bank.run("--resume --ranks 4", "work 10").success();
@@ -54,6 +54,59 @@ fn so_does_a_compacted_log_that_a_kill_has_left_and_its_files_go_at_the_next_com
             bank.run("--resume --ranks 1", "churn").success();
             assert!(old.keys().any(|file| !file.exists()));
             assert_whole(&bank, count + 40);
+        }
+    }
+}
+
+/// Gives what resumes an archive of `resumed_cuts.c`, with these options and that program's argument.
+fn with_ledger(name: &str) -> impl Fn(&str, &str) -> Finished {
+    let bank = Bank::new();
+    unpack(&bank, name);
+    bank.sandbox.compile_marked("tests/programs/resumed_cuts.c", &["-fopenmp", "-latomic", "-llockclock"]);
+    move |options, manner| {
+        bank.sandbox.run(&format!("run --data data --resume {options} --ranks 2 -- ./resumed_cuts {manner}"))
+    }
+}
+
+#[test]
+fn the_changes_of_open_sections_that_a_ledger_lists_are_taken_back_once() {
+    if installed(&["xz"]) {
+        let resume = with_ledger("format-15-open");
+        assert_eq!(resume("", "raised").success(), "0 0 0\nlocked\n");
+        assert_eq!(resume("", "resumed").success(), "1 2 0\nlocked\n");
+    }
+}
+
+#[test]
+fn if_they_cannot_be_the_data_opens_only_for_repair() {
+    if installed(&["xz"]) {
+        let resume = with_ledger("format-15-cut");
+        for _ in 0..2 {
+            let job = resume("", "resumed");
+            assert!(
+                job.stdout.is_empty() && job.status.code() == Some(70) && job.stderr.contains("add --repair")
+            );
+        }
+        for options in ["--repair", ""] {
+            assert_eq!(resume(options, "resumed").success(), "1 2 0\nlocked\n");
+        }
+    }
+}
+
+#[test]
+fn a_lock_that_its_release_has_barred_stays_so_until_it_is_set_up_anew() {
+    if installed(&["xz"]) {
+        let resume = with_ledger("format-15-barred");
+        for _ in 0..2 {
+            let job = resume("", "resumed");
+            assert!(
+                job.stdout == "1 2 0\n"
+                    && job.status.code() == Some(70)
+                    && job.stderr.contains("set the lock up anew")
+            );
+        }
+        for manner in ["repaired", "resumed"] {
+            assert_eq!(resume("", manner).success(), "1 2 0\nlocked\n");
         }
     }
 }

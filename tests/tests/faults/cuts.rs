@@ -1,4 +1,4 @@
-//! Atomics and initialisers are saved at once, even within a section. Nobody is shown them without the rest of that.
+//! An atomic or an initialiser within a section is a part of that. The section is cut only once another worker has long waited for it.
 
 use lockclock_tests::{Finished, Running, Sandbox, Signal, signal};
 
@@ -30,43 +30,63 @@ fn assert_stopped(job: &Finished) {
     assert!(job.stderr.contains("cannot be discarded") && !job.stdout.contains("found"), "{job:?}");
 }
 
+fn stories(manner: &str) -> impl Iterator<Item = String> {
+    let stories = KINDS.map(|kind| format!("{kind} within")).into_iter().chain(["word beside".into()]);
+    stories.map(move |story| format!("{story} {manner}"))
+}
+
 #[test]
-fn a_death_before_the_unlock_stops_the_job_and_nobody_is_granted_the_lock() {
-    for story in KINDS.map(|kind| format!("{kind} within")).into_iter().chain(["word beside".into()]) {
-        assert_stopped(&kill_holder(&story));
+fn a_death_before_the_unlock_discards_it_with_the_rest() {
+    for story in stories("") {
+        assert_eq!(kill_holder(&story).success().matches("found 0 0\n").count(), 2, "{story}");
     }
 }
 
 #[test]
-fn so_does_the_loss_of_the_holders_machine() {
-    let (sandbox, job) = start("run --nodes 3 --on-failure continue --failure-timeout 10s", "word within");
+fn once_another_has_gone_on_from_it_that_death_stops_the_job_and_nobody_is_granted_the_lock() {
+    stories("cut").for_each(|story| assert_stopped(&kill_holder(&story)));
+}
+
+fn lose_holders_machine(story: &str) -> Finished {
+    let (sandbox, job) = start("run --nodes 3 --on-failure continue --failure-timeout 10s", story);
     let holder = holder(&job);
     let node = job.eventually("the holder's node", || {
         let has_holder = |node: &&serde_json::Value| node["workers"][0] == holder;
         sandbox.status()?["nodes"].as_array()?.iter().find(has_holder)?["pid"].as_u64()
     });
     signal(node as u32, Signal::KILL);
-    assert_stopped(&job.finish());
+    job.finish()
+}
+
+#[test]
+fn the_loss_of_the_holders_machine_counts_as_its_death() {
+    assert_eq!(lose_holders_machine("word within").success().matches("found 0 0\n").count(), 2);
+    assert_stopped(&lose_holders_machine("word within cut"));
 }
 
 #[test]
 fn a_death_is_outlived_once_an_unlock_has_saved_the_rest() {
     for story in ["word after", "once after", "word inner", "word waits"] {
-        assert_eq!(kill_holder(story).success().matches("found 1 1\n").count(), 2, "{story}");
+        for story in [story, &format!("{story} cut")] {
+            assert_eq!(kill_holder(story).success().matches("found 1 1\n").count(), 2, "{story}");
+        }
     }
 }
 
 #[test]
-fn a_rank_that_finishes_in_such_a_section_leaves_its_mutex_locked() {
-    let (_sandbox, job) = start(CONTINUE, "word exits");
-    job.finish().success();
+fn an_exit_discards_such_a_section_too() {
+    for options in [CONTINUE, DATA] {
+        let (_sandbox, job) = start(options, "word exits");
+        assert_eq!(job.finish().success(), "found 0 0\n".repeat(2));
+    }
 }
 
 #[test]
-fn its_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
+fn if_that_is_cut_the_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
     for (options, more) in [(CONTINUE, Some("word nested")), ("run --nodes 3", None)] {
         for story in ["word exits", "large exits", "word robust", "word deepens"].into_iter().chain(more) {
-            let (_sandbox, job) = start(options, story);
+            let manner = if options == CONTINUE { "cut" } else { "" };
+            let (_sandbox, job) = start(options, &format!("{story} {manner}"));
             let job = job.finish();
             let counts = ["found 1 1\n", "repaired\n"].map(|line| job.stdout.matches(line).count());
             assert_eq!(counts, [2, usize::from(story == "word robust")], "{options} {story}: {job:?}");
@@ -76,12 +96,17 @@ fn its_exit_saves_the_rest_and_the_next_holder_of_a_robust_mutex_is_told() {
 }
 
 #[test]
-fn with_data_such_an_exit_stops_the_job_unless_there_is_no_rest() {
-    for options in [DATA.into(), format!("{DATA} --on-failure continue")] {
-        let (_sandbox, job) = start(&options, "word exits");
-        assert_stopped(&job.finish());
-        let (_sandbox, job) = start(&options, "word exits early");
-        assert_eq!(job.finish().success(), "found 1 0\n".repeat(2));
+fn its_lock_stays_locked_in_later_jobs_until_it_is_set_up_anew() {
+    for (story, found) in [("word exits cut", "found 1 1\n"), ("word exits cut early", "found 1 0\n")] {
+        let (sandbox, job) = start(DATA, story);
+        assert_eq!(job.finish().success(), found.repeat(2));
+        let resume = |story| sandbox.run(&format!("{DATA} --resume --ranks 3 -- ./cut_sections {story}"));
+        for _ in 0..2 {
+            assert!(resume("resumed").failure().contains("set the lock up anew"));
+        }
+        for story in ["anew", "resumed"] {
+            assert_eq!(resume(story).success(), found.repeat(3));
+        }
     }
 }
 
@@ -118,28 +143,13 @@ fn assert_resumed_job_finds(story: &str, found: &str) {
 
 #[test]
 fn a_job_that_resumes_finds_nothing_of_such_a_section() {
-    for story in ["word within", "large within", "word beside"] {
-        assert_resumed_job_finds(story, "0 0");
-    }
+    stories("").for_each(|story| assert_resumed_job_finds(&story, "0 0"));
 }
 
 #[test]
-fn it_finds_the_changes_whose_sections_were_saved_or_that_were_in_none() {
-    for (story, found) in [("word after", "1 1"), ("word inner", "1 1"), ("word waits", "1 1")] {
-        assert_resumed_job_finds(story, found);
-    }
-}
-
-#[track_caller]
-fn assert_barred(job: &Finished, output: &str, story: &str) {
-    assert_eq!((job.status.code(), job.stdout.as_str()), (Some(70), output), "{story}: {job:?}");
-    assert!(job.stderr.contains("only part of its section saved"), "{story}: {job:?}");
-}
-
-#[test]
-fn it_is_not_granted_the_lock_of_a_section_that_cannot_be_taken_back() {
-    for story in ["once within", "word added", "word stored"] {
-        assert_barred(&resume(story), "", story);
+fn it_finds_the_changes_whose_sections_were_saved() {
+    for story in ["word after", "word inner", "word waits", "word after cut", "once inner cut"] {
+        assert_resumed_job_finds(story, "1 1");
     }
 }
 
@@ -151,55 +161,45 @@ fn ended(story: &str) -> impl Fn(&str) -> Finished {
         sandbox.start(&format!("{DATA} --name {} --ranks 2 -- ./resumed_cuts {story}", sandbox.job_name()));
     holder(&job);
     sandbox.black_out(job);
-    move |manner| sandbox.run(&format!("{DATA} --resume --ranks 2 -- ./resumed_cuts {manner}"))
+    move |option| sandbox.run(&format!("{DATA} --resume {option} --ranks 2 -- ./resumed_cuts resumed"))
 }
 
-#[test]
-fn all_of_a_sections_changes_stand_if_another_rank_has_loaded_one() {
-    for story in ["loaded", "nested", "handler", "beside", "thread", "large"] {
-        assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
+#[track_caller]
+fn assert_needs_repair(story: &str, found: &str) {
+    let resume = ended(story);
+    let (refused, repaired) = (resume(""), resume("--repair"));
+    assert_eq!((refused.status.code(), refused.stdout.as_str()), (Some(70), ""), "{story}: {refused:?}");
+    for said in [&refused.stderr, &repaired.stderr] {
+        assert!(said.contains("rank 1 was in a critical section"), "{story}: {said}");
+    }
+    for job in [repaired, resume("")] {
+        assert_eq!(job.success(), format!("{found}\nlocked\n"), "{story}");
     }
 }
 
 #[test]
-fn a_handlers_load_counts_though_its_rank_makes_no_later_call() {
-    assert_barred(&ended("unsaved")("resumed"), "1 1 0\n", "unsaved");
+fn the_data_opens_only_for_repair_if_another_rank_has_loaded_a_change() {
+    for story in ["loaded", "nested", "handler", "beside", "thread", "large", "posted", "barrier"] {
+        assert_needs_repair(story, "1 1 1");
+    }
+    assert_needs_repair("unsaved", "1 1 0");
 }
 
 #[test]
-fn so_they_do_if_their_own_rank_has_saved_or_handed_over_anything_since() {
-    for story in ["inner", "written", "posted", "barrier", "awaited"] {
-        assert_barred(&ended(story)("resumed"), "1 1 1\n", story);
+fn so_it_does_if_another_has_added_to_one_or_needed_an_initialiser() {
+    for (story, found) in [("added", "1 2 0"), ("open", "1 1 0"), ("awaited", "1 1 1")] {
+        assert_needs_repair(story, found);
     }
 }
 
 #[test]
-fn a_change_whose_old_value_is_not_known_bars_the_lock_too() {
-    for (story, found) in
-        [("plain", "1 2 0\n"), ("once", "0 1 1\n"), ("libgomp", "0 0 0\n"), ("huge", "1 1 0\n")]
+fn it_opens_whole_whatever_else_the_section_has_done() {
+    for (stories, found) in
+        [(&["plain", "libgomp", "huge", "tables"][..], 0), (&["inner", "written", "once"], 1)]
     {
-        assert_barred(&ended(story)("resumed"), found, story);
-    }
-}
-
-#[test]
-fn a_read_write_locks_own_bytes_let_no_change_stand() {
-    assert_eq!(ended("tables")("resumed").success(), "0 0 0\nlocked\n");
-}
-
-#[test]
-fn two_open_sections_changes_of_one_word_are_both_taken_back() {
-    assert_eq!(ended("open")("resumed").success(), "0 0 0\nlocked\n");
-}
-
-#[test]
-fn a_lock_stays_barred_in_later_jobs_until_it_is_set_up_anew() {
-    let resume = ended("added");
-    for turn in ["first", "second"] {
-        assert_barred(&resume("resumed"), "1 2 0\n", turn);
-    }
-    for manner in ["repaired", "resumed"] {
-        assert_eq!(resume(manner).success(), "1 2 0\nlocked\n");
+        for story in stories {
+            assert_eq!(ended(story)("").success(), format!("0 0 {found}\nlocked\n"), "{story}");
+        }
     }
 }
 
@@ -210,10 +210,9 @@ fn a_job_that_resumes_one_without_atomics_complains_of_nothing() {
     job.success();
 }
 
-/// Asserts that each look found just the sections that had come to their unlocks. Gives how many workers died, and whether one did so
-/// in a section that was cut.
-fn check_record(record: &str) -> (usize, bool) {
-    let (mut lists, mut deaths, mut is_cut) = ([(0, 0); 2], 0, false);
+/// Asserts that each look found just the sections that had come to their unlocks. Gives how many workers died.
+fn check_record(record: &str) -> usize {
+    let (mut lists, mut deaths) = ([(0, 0); 2], 0);
     for line in record.lines() {
         let (event, numbers) = line.split_once(' ').unwrap();
         let numbers = Vec::from_iter(numbers.split(' ').map(|it| it.parse::<usize>().unwrap()));
@@ -225,10 +224,10 @@ fn check_record(record: &str) -> (usize, bool) {
                 "{line}:\n{record}"
             ),
             "unlocks" => (*sum, *length) = (*sum + numbers[2], *length + 1),
-            _ => (deaths, is_cut) = (deaths + 1, is_cut || event == "dies-cut"),
+            _ => deaths += 1,
         }
     }
-    (deaths, is_cut)
+    deaths
 }
 
 fn keeps_the_promises_under_load(flags: &[&str], options: &str) {
@@ -237,15 +236,8 @@ fn keeps_the_promises_under_load(flags: &[&str], options: &str) {
         sandbox.compile_marked("tests/programs/recorded_cuts.c", flags);
         let job = sandbox.run(&format!("{CONTINUE} {options} -- ./recorded_cuts {seed}"));
         let record = std::fs::read_to_string(sandbox.path("record")).unwrap();
-        match check_record(&record) {
-            (_, true) => assert_stopped(&job),
-            (deaths, false) => {
-                assert!(
-                    job.status.success() && deaths == 5 && record.contains("sees 7 1"),
-                    "{job:?}\n{record}"
-                )
-            }
-        }
+        let deaths = check_record(&record);
+        assert!(job.status.success() && deaths == 5 && record.contains("sees 7 1"), "{job:?}\n{record}");
     }
 }
 
@@ -257,4 +249,36 @@ fn ranks_under_load_keep_the_promises_while_holders_die() {
 #[test]
 fn so_do_threads() {
     keeps_the_promises_under_load(&["-llockclock"], "");
+}
+
+/// Runs a story of `awaited_changes.c` with threads and with ranks.
+fn awaits(story: &str, expected: &str) {
+    for (flag, options) in [("-DTHREADS", ""), ("-DRANKS", "--ranks 3")] {
+        let sandbox = Sandbox::new();
+        sandbox.compile_marked("tests/programs/awaited_changes.c", &[flag, "-latomic", "-llockclock"]);
+        for kind in KINDS {
+            let job = sandbox.run(&format!("{CONTINUE} {options} -- ./awaited_changes {kind} {story}"));
+            assert_eq!(job.success(), expected, "{flag} {kind}");
+        }
+    }
+}
+
+#[test]
+fn two_sections_may_need_each_others_changes() {
+    awaits("crossed", "1 1\n");
+}
+
+#[test]
+fn a_holder_may_wait_for_the_lock_of_one_that_needs_its_change() {
+    awaits("lock", "1 0\n");
+}
+
+#[test]
+fn or_wait_for_it_at_a_barrier() {
+    awaits("barrier", "1 0\n");
+}
+
+#[test]
+fn or_in_the_kernel() {
+    awaits("pipe", "1 0\n");
 }

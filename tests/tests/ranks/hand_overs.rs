@@ -48,6 +48,22 @@ fn in_rust() {
 }
 
 #[test]
-fn a_log_saves_no_part_of_a_section() {
-    passes_under(&MODES, "a_log_saves_no_part_of_a_section");
+fn a_log_saves_no_part_of_a_section_where_ranks_are_outlived() {
+    passes_under(&[MODES[1]], "an_exit_after_a_line_to_a_log");
+}
+
+#[test]
+fn elsewhere_an_exit_then_leaves_its_lock_locked() {
+    passes_under(&[MODES[0], MODES[2], MODES[3]], "an_exit_after_a_line_to_a_log 1");
+}
+
+#[test]
+fn under_auto_closing_a_log_is_no_publication_even_after_a_kernels_lock() {
+    for mechanism in MECHANISMS {
+        let case = "do_not_make_closing_a_log_a_publication";
+        assert_eq!(
+            run("kernel_locks", case, "--nodes 2 --ranks 2 --consistency auto", mechanism).success(),
+            "ok\nok\n"
+        );
+    }
 }

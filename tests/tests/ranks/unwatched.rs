@@ -24,6 +24,7 @@ fn so_does_a_raw_exec_in_a_cut_section_of_a_job_that_outlives_its_ranks() {
     let job = run("unwatched", "raw_exec", options, MECHANISMS[0]);
     assert!(job.status.code() == Some(70) && job.stderr.contains("without libc's exit"), "{job:?}");
     assert_eq!(run("unwatched", "raw_exec 1", options, MECHANISMS[0]).success(), "ok\n", "after the unlock");
+    assert_eq!(run("unwatched", "raw_exec 2", options, MECHANISMS[0]).success(), "ok\n", "with no cut");
 }
 
 #[test]

@@ -64,7 +64,7 @@ fn so_does_any_other() {
 }
 
 #[test]
-fn it_is_saved_before_its_thread_waits_for_another_caller() {
+fn its_thread_may_wait_for_another_caller() {
     let program = Program::new("awaited_initialiser.c");
     for manner in ["lock", "semaphore", "pipe", "sleep", "spin", "fence", "initialiser"] {
         program.compare(OUTLIVED, manner).success();
@@ -80,20 +80,20 @@ fn the_counts_of_a_sections_own_exceptions_and_pointers_do_not_cut_it() {
 }
 
 #[test]
-fn a_section_is_discarded_after_the_copy_of_a_pointer() {
+fn a_section_is_discarded_with_its_copies_of_pointers_and_its_counts() {
     if lockclock_tests::installed(&["c++"]) {
         let program = Program::new("passing_changes.cpp");
-        for story in ["pointer", "count"] {
+        for story in ["pointer", "count", "posted", "stored", "kept"] {
             assert_eq!(program.run(OUTLIVED, story).success(), "0 1 0\n", "{story}");
         }
     }
 }
 
 #[test]
-fn a_word_that_is_put_back_ends_no_cut_if_anything_may_be_left_of_it() {
+fn it_is_not_once_another_thread_has_used_such_a_count() {
     if lockclock_tests::installed(&["c++"]) {
         let program = Program::new("passing_changes.cpp");
-        for story in ["loaded", "changed", "posted", "stored", "kept"] {
+        for story in ["loaded", "changed"] {
             is_stopped_unanswered(program.run(OUTLIVED, story));
         }
     }

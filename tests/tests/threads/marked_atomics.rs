@@ -72,11 +72,10 @@ fn a_flag_hands_settings_over() {
 #[test]
 fn no_store_outlives_its_dead_holder() {
     let program = marked("dead_holder.c", &["-fatomic-volatile"]);
-    for manner in ["fence", "mfence", "volatile"] {
+    for manner in ["fence", "mfence", "volatile", "atomic"] {
         let expected = "died 1, accounts 100 and 0, transfers 0, attempts 0\n";
         assert_eq!(program.run(CONTINUE, manner).success(), expected, "{manner}");
     }
-    super::discarded::is_stopped_unanswered(program.run(CONTINUE, "atomic"));
 }
 
 #[test]

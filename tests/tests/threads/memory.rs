@@ -277,9 +277,12 @@ fn mains_frames_may_fill_the_jobs_memory_and_larger_ones_are_named_as_an_overflo
 }
 
 #[test]
-fn a_short_inner_section_saves_only_its_own_bytes_of_a_frame_and_a_long_one_tears_no_counter() {
-    let program = Program::new("memory/word_of_a_frame.c");
-    for (story, answer) in [("", "100000001 100 1\n"), ("long", "100000001\n")] {
-        assert_eq!(program.run("--on-failure continue --failure-timeout 1h", story).success(), answer);
+fn an_inner_section_saves_only_its_own_bytes_of_a_frame_or_the_outer_one_is_not_discarded() {
+    for flags in [&[][..], &["-O0"]] {
+        let program = Program::with_flags("memory/word_of_a_frame.c", flags);
+        let run = |story| program.run("--on-failure continue --failure-timeout 1h", story);
+        assert_eq!(run("").success(), "100000001 100 1 0\n");
+        assert_eq!(run("apart").success(), "ffffffff 100 0 1\n");
+        super::discarded::is_stopped_unanswered(run("long"));
     }
 }

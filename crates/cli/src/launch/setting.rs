@@ -108,6 +108,7 @@ impl Setting {
             path,
             resume: options.resume.is_some(),
             may_be_new: options.resume == Some(Resume::IfAny),
+            repair: options.repair,
         });
         ensure!(
             options.link.is_none() || cluster.role == Role::Emulating,

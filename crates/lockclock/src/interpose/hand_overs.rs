@@ -1,8 +1,8 @@
 //! Ranks may hand a region's data over by a pipe, a socket, a signal or a file. So under `release`, a function that another
 //! process could notice publishes first, and one that may have noticed something then looks for news.
 //!
-//! Nothing says whether a rank is at the other end, or a log. So unlike a [lock of the kernel's](super::kernel_locks), none saves part
-//! of an open section, and none makes a call unless it has something to pass on or to learn.
+//! Nothing says whether a rank is at the other end, or a log. So each hands over the open sections too, as a post does. But none makes
+//! a call unless it has something to pass on or to learn.
 
 use super::rebind::{self, StandIn, StandIns};
 use super::{in_libc, kernel_locks};
@@ -57,7 +57,7 @@ pub fn apply() -> bool {
 /// To be called before anything that another process could notice.
 pub fn tell() {
     if apply() {
-        out_of_turn::make_if(&Call::PublishAroundSections, out_of_turn::Need::Unpublished);
+        out_of_turn::make_if(&Call::Publish, out_of_turn::Need::Unpublished);
         kernel_locks::catch_up();
     }
 }

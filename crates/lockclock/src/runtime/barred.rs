@@ -1,8 +1,9 @@
 //! Locks that a rank has left in the middle of a section, after part of that had been saved.
 //!
-//! An atomic's change is saved at once. Where the job ends with any of its workers, a post or a barrier saves the open sections so far too. An exit
-//! cannot discard those whole, so it saves the rest, and nobody may be granted their locks: all as on one machine. Such a lock is *barred*.
-//! So is one whose section an earlier job has left in part on the disk.
+//! Where the job ends with any of its workers, an atomic's change is saved at once, and a post or a barrier saves the open sections so far.
+//! Where it outlives them, a section is [cut](Call::LeaveToOuter) if another has long waited for its atomic. An exit cannot discard such
+//! sections whole, so it saves the rest, and nobody may be granted their locks: all as on one machine. Such a lock is *barred*, in
+//! the jobs that resume this one too.
 //!
 //! Why it is safe. The rank leaves a mark in the lock's first word, and has every node told that there are marks, before it
 //! gives the lock up. Only then does anybody look at that word. Whatever sets the lock up anew overwrites it.
@@ -10,18 +11,13 @@
 use super::fatal::fatal;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{calls, host};
-use lockclock_memory::{Address, Page};
+use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::{Ending, Mode, Welcome};
-use std::ops::Range;
-use std::sync::OnceLock;
+use lockclock_protocol::job::Mode;
 
 /// No lock of any kind begins with it otherwise.
 const MARK: u32 = 0xBA77_ED01;
-
-/// The pages of the [ledger](crate::ledger), whose receipts are no writes of the program's.
-pub(crate) static LEDGER: OnceLock<Range<Page>> = OnceLock::new();
 
 /// A reader's seat is named by the address of its read-write lock, with its number in the bits from this one up.
 pub const ADDRESS_BITS: u32 = 47;
@@ -63,10 +59,10 @@ pub unsafe fn lift(lock: LockId, word: u32) -> bool {
 
 /// Ends a rank that would wait for a barred lock for ever.
 pub fn refuse(LockId(Address(address)): LockId) -> ! {
-    if is_kept_on_disk() {
+    if super::welcome().run > 1 {
         fatal(format_args!(
-            "a rank waits for the lock at {address:#x}, but an earlier job ended with only part of its section saved; repair what it \
-             guards, and set the lock up anew"
+            "a rank waits for the lock at {address:#x}, but its holder, in this job or an earlier one, ended when part of its section \
+             had been saved; repair what it guards, and set the lock up anew"
         ))
     }
     fatal(format_args!(
@@ -80,16 +76,16 @@ pub(super) fn is_possible() -> bool {
     runtime().welcome.job.mode != Mode::Threads
 }
 
-/// Whether the regions must serve later jobs.
-fn is_kept_on_disk() -> bool {
-    let welcome = super::welcome();
-    welcome.job.outlives_workers() && welcome.run != 0
-}
-
 /// Whether an exit would have to bar any now.
 pub(super) fn is_due() -> bool {
-    is_possible()
-        && on_private_stack(|| with_driver(|driver| driver.worker().cut_sections().next().is_some()))
+    if !is_possible() {
+        return false;
+    }
+    // Only an answer of the node's tells of a cut.
+    if on_private_stack(|| with_driver(|it| it.worker().may_be_cut() && !it.is_in_call())) {
+        calls::make_from(None, Call::Alive(runtime().welcome.worker), None).expect("it is never refused");
+    }
+    on_private_stack(|| with_driver(|driver| driver.worker().cut_sections().next().is_some()))
 }
 
 /// Saves the open sections so far and bars their locks, if that is due. It is for the thread that is ending the rank. The others may never
@@ -101,23 +97,6 @@ pub(super) fn bar_open_sections() {
     let call = |call| _ = calls::make_from(None, call, None).expect("none of these is refused");
     // That finds the latest writes.
     call(Call::PublishAroundSections);
-    if is_kept_on_disk() {
-        let is_ledgers = |page| LEDGER.get().is_some_and(|pages| pages.contains(&page));
-        if on_private_stack(|| with_driver(|it| it.worker().unsaved_pages().all(is_ledgers))) {
-            // There is no rest. The node keeps the locks.
-            return;
-        }
-        // To save the rest would bar the lock in every later job, where the part that has been saved can mostly be taken back.
-        let reason = super::privately(|| {
-            let Welcome { job, worker, .. } = &runtime().welcome;
-            format!(
-                "{} exited in a critical section that cannot be discarded: an atomic change or an initialiser within it has been \
-                 saved; unlock before the exit",
-                job.name_of(*worker)
-            )
-        });
-        return call(Call::Ask(Question::End { status: Ending::FAILED, reason: Some(reason) }));
-    }
     let (cut, begun): (Vec<_>, Vec<_>) = on_private_stack(|| {
         with_driver(|it| (it.worker().cut_sections().collect(), it.worker().begun_sections().collect()))
     });

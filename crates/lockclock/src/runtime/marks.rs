@@ -126,7 +126,6 @@ impl Marks {
             | Call::PublishAroundSections
             | Call::PublishSection(_)
             | Call::LeaveToOuter(_)
-            | Call::EndCut(_)
             | Call::Cut(_) => State::Publish,
             Call::Ask(Question::Barrier(barrier)) => {
                 let passes = self.passes.entry(*barrier).or_default();

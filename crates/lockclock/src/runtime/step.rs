@@ -63,6 +63,8 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
         }
     }
     name_if_crawling();
+    let stack = Address(context.uc_mcontext.gregs[libc::REG_RSP as usize] as u64);
+    with_driver(|it| it.between_calls().map(|(worker, memory)| worker.note_stack_pointer(stack, memory)));
     // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
     if census::may_be_several() {
         let pages = ranges.iter().map(|range| range.start.page());

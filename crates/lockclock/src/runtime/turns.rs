@@ -403,17 +403,18 @@ fn try_at_once(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) -
     }
 }
 
-/// If the deadline comes before the turn, a free lock is still taken as a guest, where there may be any.
+/// A free lock must be taken even if the deadline comes before the turn, so it is then tried. That may be late, as any try may. The lock
+/// of an atomic, whose name is odd, has a deadline only so that its thread can look at the others.
 fn lock_in_turn(me: u32, lock: LockId, deadline: Option<Deadline>, make: Maker) -> Outcome {
     let mut has_asked = false;
     let outcome = with_turn(me, deadline, || {
         has_asked = true;
         await_lock(me, lock, deadline, make)
     });
-    if has_asked || runtime().welcome.job.outlives_workers() || with_driver(|it| it.worker().holds(lock)) {
+    if has_asked || !lock.0.0.is_multiple_of(2) {
         return outcome;
     }
-    enter(me, lock, || make(Call::Lock(lock), deadline)).filter(Result::is_ok).unwrap_or(outcome)
+    make_in_turn(me, Call::TryLock(lock), None, make).or(outcome)
 }
 
 /// While another thread holds a lock, this one waits for its own in slices.

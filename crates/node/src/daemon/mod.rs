@@ -118,7 +118,7 @@ impl<'a> Daemon<'a> {
             node.only_found();
         }
         if let Some(data) = &plan.data {
-            node = node.with_disk(data.resume, data.may_be_new, boot);
+            node = node.with_disk(data.opening(), boot);
         }
         Self {
             slot,
@@ -458,7 +458,8 @@ impl<'a> Daemon<'a> {
             }
             Event::Start { worker, start, run } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
-                if let Err(error) = self.workers.start(&Welcome { worker, job, start, run }) {
+                let repairs = self.plan.data.as_ref().is_some_and(|data| data.repair);
+                if let Err(error) = self.workers.start(&Welcome { worker, job, start, run, repairs }) {
                     self.fail_to_start(worker, &error);
                 }
             }

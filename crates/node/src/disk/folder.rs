@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 /// Zeroes written ahead of the log. A sync of blocks that a file already has need not wait for the file
 /// system's own journal. A large write is not worth doing twice.
@@ -65,6 +66,13 @@ impl Folder for DataFolder {
         }
         files.sort_unstable();
         Ok(files)
+    }
+
+    /// The time that the file was made at, since an inode's number is soon used again. Not every file system keeps that.
+    fn birth(&mut self, file: u64) -> io::Result<u128> {
+        let status = self.claim.open(&name_of(file), OFlags::PATH)?.metadata()?;
+        let made = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(made.filter(|time| !time.is_zero()).map_or(status.ino().into(), |time| time.as_nanos()))
     }
 
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()> {

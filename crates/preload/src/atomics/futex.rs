@@ -12,9 +12,9 @@ use super::{order_writes, publish, refresh};
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::Solo;
 use crate::base::patience::deadline;
-use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::synchronisation::{locked, signal, synchronise_until};
+use crate::base::{cuts, stop};
+use crate::synchronisation::{insist, signal, synchronise_until};
 use libc::{c_int, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
@@ -89,12 +89,16 @@ fn bucket_of(word: usize) -> *mut Bucket {
     BUCKETS.pointer().cast::<Bucket>().wrapping_add(FxBuildHasher.hash_one(word) as usize % BUCKET_COUNT)
 }
 
-/// Publishes, and runs `work` under the lock of a word's bucket. Its name is odd, like that of a word's own.
-fn with_bucket<R>(word: usize, work: impl FnOnce(LockId) -> R) -> R {
+/// Publishes, and runs `work` under the lock of a word's bucket. Its name is odd, like that of a word's own. `work` reads so many bytes of the word.
+fn with_bucket<R>(word: usize, bytes: usize, work: impl FnOnce(LockId) -> R) -> R {
     let lock = LockId(Address(bucket_of(word).addr() as u64 + 1));
     runtime::holding_handlers(|| {
         publish();
-        locked(lock, || work(lock))
+        let read = word..word + bytes;
+        cuts::lock_when_free(&[read], lock, insist);
+        let result = work(lock);
+        insist(Call::UnlockOwn(lock));
+        result
     })
 }
 
@@ -117,7 +121,7 @@ fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize,
     if is_for_good {
         runtime::holding_handlers(order_writes);
     }
-    with_bucket(word, |lock| {
+    with_bucket(word, size_of::<u32>(), |lock| {
         refresh();
         // SAFETY: the word is the caller's.
         if unsafe { (word as *const u32).read_volatile() } != expected {
@@ -153,7 +157,7 @@ fn wake(word: usize, most: u32, all: bool) -> Result<usize, Errno> {
         (it.asleep, it.woken) = (it.asleep - count, it.woken + count);
         count as usize
     };
-    Ok(with_bucket(word, |_| {
+    Ok(with_bucket(word, 0, |_| {
         signal(queue_of(word), all);
         with_waiters(word, count).unwrap_or(0)
     }))

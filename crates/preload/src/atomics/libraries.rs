@@ -6,7 +6,7 @@
 use super::calls::with_site;
 use super::operations::{self, Order};
 use super::word::Word;
-use super::{is_jobs, is_worker, publish, ranks, with_word};
+use super::{is_jobs, is_worker, lock_of, publish, ranks};
 use crate::base::context::ACTIVE;
 use crate::base::interposers::interposers;
 use crate::base::{cuts, layout};
@@ -15,6 +15,7 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use std::ops::Range;
 use std::ptr::null;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::AtomicBool;
@@ -35,34 +36,38 @@ fn unlock_locally() {
     IS_HELD.store(false, Release);
 }
 
-/// `work` uses `size` bytes of the object, and as many of each of the `others`.
+/// `work` uses `size` bytes of the object, and as many of each of the `others`. Handlers use atomics too, so none runs meanwhile.
 fn atomically<T>(object: *mut u8, size: usize, others: [*const u8; 2], work: impl FnOnce() -> T) -> T {
-    let result;
+    let operands = [object.cast_const(), others[0], others[1]].map(|it| it.addr()..it.addr() + size);
     if is_jobs(object.addr()) {
-        result = with_word(object.addr(), work);
+        let lock = lock_of(object.addr());
+        let result = runtime::holding_handlers(|| {
+            lock_object(&operands, lock);
+            let result = work();
+            unlock_object(lock);
+            result
+        });
         publish();
+        result
     } else if is_in_region(object) {
-        result = ranks::change(
-            &[object.cast_const(), others[0], others[1]].map(|it| it.addr()..it.addr() + size),
-            work,
-        );
+        ranks::update(&operands, work)
     } else {
         lock_locally();
-        result = work();
+        let result = work();
         unlock_locally();
+        result
     }
-    result
 }
 
-/// To be called before `value` is stored to an object [`atomically`].
-unsafe fn before_storing(object: *mut u8, value: *const u8, size: usize) {
-    // SAFETY: the caller owes so many bytes at each.
-    unsafe {
-        let is_shared = is_jobs(object.addr()) || is_in_region(object);
-        if is_shared && from_raw_parts(object, size) != from_raw_parts(value, size) {
-            cuts::before_saving();
-        }
-    }
+fn lock_object(operands: &[Range<usize>], lock: LockId) {
+    publish();
+    cuts::lock_when_free(operands, lock, insist);
+}
+
+/// Such an object is also loaded under its lock, so nobody needs to be interrupted.
+fn unlock_object(lock: LockId) {
+    cuts::leave_to_section(lock);
+    insist(Call::UnlockOwn(lock));
 }
 
 fn is_in_region(object: *mut u8) -> bool {
@@ -96,20 +101,19 @@ unsafe fn giving_unless<T>(
     outcome
 }
 
-fn lock_pointers() {
+fn lock_pointers(pointer: usize) {
     if !is_worker() {
         return lock_locally();
     }
-    cuts::before_saving();
-    publish();
-    insist(Call::Lock(POINTERS));
+    let words = pointer..pointer + 2 * size_of::<usize>();
+    lock_object(&[words], POINTERS);
 }
 
 fn unlock_pointers() {
     if !is_worker() {
         return unlock_locally();
     }
-    insist(Call::UnlockOwn(POINTERS));
+    unlock_object(POINTERS);
     publish();
 }
 
@@ -137,10 +141,7 @@ with_site!("__atomic_store", "r8", |size: usize, object: *mut u8, value: *const 
         return operations::store_nothing(Word::new(object.expose_provenance(), 1));
     }
     let Some(word) = as_word(object, size) else {
-        return atomically(object, size, [value, null()], || {
-            before_storing(object, value, size);
-            object.copy_from(value, size)
-        });
+        return atomically(object, size, [value, null()], || object.copy_from(value, size));
     };
     operations::store(word, get(value, size), order, site);
 });
@@ -154,7 +155,6 @@ with_site!("__atomic_exchange", "r9", |size: usize, object: *mut u8, value: *con
     giving(result, size, |result| {
         result.copy_from(value, size);
         atomically(object, size, [null(); 2], || {
-            before_storing(object, result, size);
             from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size))
         });
     });
@@ -172,7 +172,6 @@ with_site!("__atomic_compare_exchange", "r9", |size: usize, object: *mut u8, exp
     let swap = |seen: *mut u8| atomically(object, size, [expected, value], || {
         let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
         if is_equal {
-            before_storing(object, value, size);
             object.copy_from(value, size)
         } else {
             object.copy_to(seen, size)
@@ -188,11 +187,10 @@ interposers! {
         None if is_in_region(object) => giving(result, size, |result| {
             let bytes = object.addr()..object.addr() + size;
             ranks::atomically(std::slice::from_ref(&bytes), || object.copy_to(result, size));
-            ranks::record_load(bytes);
         }),
         None => giving(result, size, |result| atomically(object, size, [null(); 2], || object.copy_to(result, size))),
     };
     /// The constructors of a `std::_Sp_locker`, for one pointer and for two, and its destructor.
-    fn [_ZNSt10_Sp_lockerC1EPKv, _ZNSt10_Sp_lockerC1EPKvS1_]() => lock_pointers();
+    fn [_ZNSt10_Sp_lockerC1EPKv, _ZNSt10_Sp_lockerC1EPKvS1_](_locker: usize, pointer: usize) => lock_pointers(pointer);
     fn [_ZNSt10_Sp_lockerD1Ev]() => unlock_pointers();
 }

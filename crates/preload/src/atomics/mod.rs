@@ -29,17 +29,16 @@ mod thread_status;
 mod threads;
 mod ticks;
 pub mod unblocking;
-mod unrecorded;
 mod word;
 
 pub use sites::{Found, is_libatomics};
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
-use crate::base::{commons, iostreams, layout};
+use crate::base::{commons, cuts, iostreams, layout};
 use crate::services::stacks;
 use crate::services::{output, thread_locals};
-use crate::synchronisation::{self, locked};
+use crate::synchronisation;
 use execute::Registers;
 use iced_x86::{Instruction, Register};
 use libc::{REG_RIP, ucontext_t};
@@ -147,20 +146,13 @@ fn off_shared_stack<T>(work: impl FnOnce() -> T) -> T {
     runtime::holding_handlers(move || runtime::on_private_stack(work))
 }
 
-/// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
-fn with_word<T>(word: usize, work: impl FnOnce() -> T) -> T {
-    runtime::holding_handlers(|| {
-        publish();
-        locked(lock_of(word), work)
-    })
-}
-
 /// Passes on what this thread has written, and shows it what others have passed on.
 fn publish() {
     kept::give_up();
     // The lock of a word is named by an odd address.
     let word = runtime::inspect(|worker| worker.held().filter(|lock| !lock.0.0.is_multiple_of(2)).last());
-    word.map_or_else(synchronisation::publish, synchronisation::publish_with);
+    let saved = word.filter(|&lock| !cuts::leave_to_section(lock));
+    saved.map_or_else(synchronisation::publish, synchronisation::publish_with);
     refresh();
 }
 

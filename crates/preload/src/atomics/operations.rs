@@ -12,7 +12,6 @@ use super::foresight::Caller;
 use super::word::Word;
 use super::{kept, off_shared_stack, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
-use crate::base::unused_words;
 use crate::services::settings;
 use crate::synchronisation;
 use libc::c_int;
@@ -38,7 +37,7 @@ pub fn load(word: Word) -> u128 {
     }
     spinning::note_atomic_load();
     kept::note_load();
-    let value = unused_words::using(word.address(), move || word.load());
+    let value = word.load();
     settings::follow_after_load();
     value
 }
@@ -56,7 +55,7 @@ pub fn store(word: Word, value: u128, order: Order, site: usize) {
     update(word, order, site, move |_| Some(value));
 }
 
-/// An atomic's change is saved at once, but this store must not outlive its holder. It is held back, so whoever polls for it waits for the unlock.
+/// It may be ordinary data, so it is held back as that is: whoever polls for it waits for the unlock, and cuts no section.
 #[inline(never)]
 fn store_in_section(word: Word, value: u128) {
     word.store(value);
@@ -110,19 +109,8 @@ fn fence_locally(order: Order) {
 
 #[inline(never)]
 fn update_in_rank(word: Word, change: impl Fn(u128) -> Option<u128> + Copy) -> u128 {
-    let stands = |&old: &u128| {
-        change(old).is_none()
-            || !ranks::is_in_doubt(word)
-            || ranks::change(&[word.range()], || word.load()) == old
-    };
-    // A load would keep a job that resumes from taking back the change before this one, even along with this one.
-    let glance = word.load();
-    let may_keep = change(glance).is_none_or(|new| new == glance);
-    may_keep
-        .then(|| without_change(word, &change, synchronisation::publish))
-        .flatten()
-        .filter(stands)
-        .unwrap_or_else(|| ranks::update(word, || word.update(change)))
+    without_change(word, &change, synchronisation::publish)
+        .unwrap_or_else(|| ranks::update(&[word.range()], || word.update(change)))
 }
 
 #[inline(never)]

@@ -5,17 +5,16 @@
 
 use super::execute::Registers;
 use super::word::Word;
-use super::{execs, sites, unrecorded};
+use super::{execs, sites};
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, cuts, layout, signals, stop};
 use crate::synchronisation::insist;
 use libc::{REG_RIP, c_int, siginfo_t, ucontext_t};
-use lockclock::{ledger, runtime};
-use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock::runtime;
+use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use std::cell::Cell;
 use std::ops::Range;
@@ -29,16 +28,12 @@ const ALL_WORDS: LockId = LockId(Address(layout::COMMONS.start as u64 + 7));
 
 const TRIES_OF_A_LOAD: u32 = 16;
 
-/// Whether a section has been entered in the ledger since this rank last let its own changes stand.
-static MAY_BE_TAKEN_BACK: Flag = Flag::new();
 static IS_LISTENING: Flag = Flag::new();
 /// libc's handler of the interrupts' signal, by which it cancels threads.
 static LIBCS: AtomicUsize = AtomicUsize::new(libc::SIG_DFL);
 
 thread_local! {
     static IS_LISTENER: Cell<bool> = const { Cell::new(false) };
-    /// The start and end of the lock whose [books](keeping_books) this thread is keeping.
-    static BOOKS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
 }
 
 /// Whether the calling thread takes the rank's interrupts.
@@ -152,81 +147,8 @@ pub(super) fn pass_on() {
     SENDING.with(|()| runtime::interrupts::send());
 }
 
-/// An atomic load. This rank may act on what it sees, so no job that resumes may take that back.
+/// An atomic load. A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
 pub(super) fn load(word: Word) -> u128 {
-    let value = load_whole(word);
-    // Another thread could take the turn meanwhile, and then wait for something that the interrupted code has.
-    let may_handler_wait =
-        || runtime::handlers::may_call() && runtime::interrupts::are_served() && !runtime::may_be_several();
-    if runtime::welcome().run == 0 {
-    } else if runtime::is_another_threads_turn() || runtime::in_handler() && !may_handler_wait() {
-        runtime::holding_handlers(|| runtime::before_calls(before_call));
-        unrecorded::note(word.range());
-    } else {
-        record_load(word.range());
-    }
-    value
-}
-
-/// To be called before anything is saved that may follow from a load of these bytes.
-pub(super) fn record_load(bytes: Range<usize>) {
-    if let Some(ledger) = ledger::open().filter(|ledger| ledger.is_in_doubt(&bytes)) {
-        atomically(&[], || ledger.let_stand(&bytes, u64::MAX));
-    }
-}
-
-/// What a call saves or hands over may follow from the rank's loads, and from the changes of the sections that it leaves open.
-fn before_call(call: &Call) {
-    let saved = match *call {
-        Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::PublishSection(lock) | Call::Wait { lock, .. } => {
-            Some(lock)
-        }
-        Call::Ask(Question::Barrier(_)) => None,
-        _ => return,
-    };
-    if saved.is_some_and(|lock| lock == ALL_WORDS || ledger::has_lock(lock))
-        || runtime::inside()
-        || runtime::is_another_threads_turn()
-    {
-        return;
-    }
-    unrecorded::take().for_each(record_load);
-    let leaves_cut = move |worker: &Worker| {
-        let cut = worker.cut_sections().next();
-        worker.held().map(Some).take_while(|&lock| lock != saved).any(|lock| lock == cut)
-    };
-    if MAY_BE_TAKEN_BACK.get()
-        && runtime::inspect(leaves_cut)
-        && saved.is_none_or(has_written_under)
-        && let Some(ledger) = ledger::open()
-    {
-        MAY_BE_TAKEN_BACK.set(false);
-        atomically(&[], || ledger.let_own_stand());
-    }
-}
-
-fn has_written_under(lock: LockId) -> bool {
-    // That finds the latest writes.
-    insist(Call::PublishAroundSections);
-    let (start, end) = BOOKS.get();
-    runtime::inspect(move |worker| {
-        worker.written_under(lock).any(|run| run.start.0 < start || end < run.end.0)
-    })
-}
-
-/// Runs a call on a lock that saves these bytes of its own. They follow from nothing that the program has changed.
-pub fn keeping_books<T>(bytes: Range<u64>, call: impl FnOnce() -> T) -> T {
-    if !MAY_BE_TAKEN_BACK.get() {
-        return call();
-    }
-    let outer = BOOKS.replace((bytes.start, bytes.end));
-    let result = call();
-    BOOKS.set(outer);
-    result
-}
-
-/// A thread that does not stand still for other ranks' changes must load between two of them, or else under their lock.
-fn load_whole(word: Word) -> u128 {
     loop {
         if let Some(value) = (0..TRIES_OF_A_LOAD).find_map(|_| runtime::interrupts::between(|| word.load())) {
             return value;
@@ -238,89 +160,37 @@ fn load_whole(word: Word) -> u128 {
     }
 }
 
-/// Has `work` make an update of a word.
-pub(super) fn update<T>(word: Word, work: impl FnOnce() -> T) -> T {
-    cuts::before_saving();
-    change(&[word.range()], work)
-}
-
-/// Whether a store must be [made](change) though the word has its value already: a job that resumes this one might take that back.
-pub(super) fn is_in_doubt(word: Word) -> bool {
-    ledger::open().is_some_and(|ledger| ledger.is_in_doubt(&word.range()))
-}
-
-/// As [`atomically`], where `work` may store to the first operand.
-pub(super) fn change<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
-    let Some(ledger) = ledger::open() else {
-        if runtime::welcome().run != 0 && cuts::is_in_section() {
-            stop(format_args!(
-                "used an atomic or an initialiser within a critical section, and --data needs 324 KB to keep track of that; raise --memory"
-            ));
-        }
-        return atomically(operands, work);
-    };
-    runtime::holding_handlers(|| {
-        unrecorded::take().for_each(record_load);
-        let section = cuts::section_around(None);
-        if section.is_some() {
-            runtime::before_calls(before_call);
-            MAY_BE_TAKEN_BACK.set(true);
-        }
-        // SAFETY: the operand is in a region, and this runs under `ALL_WORDS`.
-        let (result, write_receipts) =
-            atomically(operands, || unsafe { ledger.note(operands[0].clone(), section, work) });
-        write_receipts();
-        result
-    })
-}
-
-/// To be called before the program writes under a lock of the runtime's, whose unlock will cut the caller's section, if it has one.
-/// The receipts that this writes must be left to that section.
-pub fn enter_sections() {
-    if runtime::welcome().run != 0 && cuts::is_in_section() {
-        change(&[Range::default()], || {});
-    }
-}
-
-/// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but `operands`.
-///
-/// The other ranks stand still while the change is published, or two of them could see two changes in opposite orders.
-/// Their other threads do not, so changes are made one at a time.
+/// Does something to an object in a region as one step, in order with all the rank's other accesses. `work` uses no shared bytes but
+/// `operands`, and only reads those.
 pub(super) fn atomically<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
+    under_lock(operands, work, || false)
+}
+
+/// The same where `work` may store to the first operand.
+pub(super) fn update<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
+    under_lock(operands, work, || cuts::leave_to_section(ALL_WORDS))
+}
+
+/// The other ranks stand still while a change is published, or two of them could see two changes in opposite orders. Their other
+/// threads do not, so changes are made one at a time. One that `is_held_back` needs them only to know of that.
+fn under_lock<T>(operands: &[Range<usize>], work: impl FnOnce() -> T, is_held_back: fn() -> bool) -> T {
     runtime::holding_handlers(|| {
         pass_on();
-        lock_all_words(operands);
+        runtime::never_wait_under(ALL_WORDS);
+        cuts::lock_when_free(operands, ALL_WORDS, insist);
         // What is held back from now on was stored in a race with this change.
         let result = runtime::without_waiting(work);
         // The lock keeps the rank's turn, so no other thread's call can wait for one that stands still.
-        SENDING.with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(ALL_WORDS))));
+        if is_held_back() {
+            SENDING.with(|()| runtime::interrupts::send());
+        } else {
+            SENDING
+                .with(|()| runtime::interrupts::holding_others(|| insist(Call::PublishSection(ALL_WORDS))));
+        }
         insist(Call::UnlockOwn(ALL_WORDS));
         refresh();
         result
     })
-}
-
-/// Takes that lock once none of these bytes is held back. To wait under it would keep their holder from its next atomic, and so from its unlock.
-fn lock_all_words(operands: &[Range<usize>]) {
-    runtime::never_wait_under(ALL_WORDS);
-    loop {
-        for byte in operands.iter().filter(|it| is_held_back(it)).cloned().flatten() {
-            // SAFETY: the program was about to use it.
-            unsafe { (byte as *const u8).read_volatile() };
-        }
-        insist(Call::Lock(ALL_WORDS));
-        if !operands.iter().any(is_held_back) {
-            return;
-        }
-        insist(Call::UnlockOwn(ALL_WORDS));
-    }
-}
-
-fn is_held_back(bytes: &Range<usize>) -> bool {
-    bytes
-        .clone()
-        .step_by(PAGE_SIZE)
-        .any(|start| runtime::is_held_back(&(start..bytes.end.min(start + PAGE_SIZE))))
 }
 
 /// Makes the atomic instruction that has trapped. False for any other trap.
@@ -333,7 +203,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
     // SAFETY: as above.
     let mut execute = || _ = unsafe { registers.execute(&instruction, word.address()) };
     if runtime::is_shared(word.address()) {
-        update(word, execute);
+        update(&[word.range()], execute);
     } else {
         execute();
     }

@@ -16,7 +16,7 @@ use super::unblocking::SIGSETXID;
 use super::{code, is_worker, kept, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
-use crate::base::{actions, commons, cuts, signals, single_thread, stop};
+use crate::base::{actions, commons, signals, single_thread, stop};
 use crate::services::{output, settings, streams};
 use crate::trust::{reentry, strict};
 use crate::{heap, restart};
@@ -224,7 +224,6 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     kept::tick();
-    cuts::note_delay();
     single_thread::end_if_deaf(|| context.uc_sigmask.into());
     if quiet_ticks >= TICKS_PER_PUBLICATION
         && !runtime::ordering::has_grace()

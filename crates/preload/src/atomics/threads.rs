@@ -6,16 +6,18 @@
 //! All others stand still while the change is published, so they agree on the order of the changes of different words too.
 //! That publication also means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each change is a full fence, as it is on one x86-64 machine.
+//!
+//! A change that is [left to a section](cuts) is held back instead. Once all have been interrupted nobody can load the old value, and
+//! nobody loads the new one before it is in its page.
 
 use super::kept::{self, Effect};
 use super::word::Word;
-use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, runs, spinning};
-use crate::base::{cuts, single_thread, unused_words};
+use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, refresh, runs, spinning};
+use crate::base::{cuts, single_thread};
 use crate::heap;
 use crate::synchronisation::{self, insist};
 use crate::trust::strict;
 use lockclock::runtime;
-use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 
@@ -58,18 +60,20 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
         runs::begin();
     }
     if previous.is_none() {
-        await_word(word);
-        insist(Call::Lock(lock));
+        cuts::lock_when_free(&[word.range()], lock, insist);
     }
 
-    let before = unused_words::using(word.address(), || word.load());
+    let before = word.load();
     let effect = match execute() {
         false => Effect::Failed,
         true if word.load() == before => Effect::Unchanged,
         true => Effect::Changed,
     };
-    if effect == Effect::Changed {
-        cuts::before_saving_word(lock, word.range(), before, word.load());
+    if effect == Effect::Changed && cuts::leave_to_section(lock) {
+        runtime::interrupts::send();
+        insist(Call::UnlockOwn(lock));
+        refresh();
+        return effect;
     }
     let is_unshown = effect == Effect::Changed && must_hold();
     if is_in_run && is_unshown {
@@ -89,22 +93,11 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
             }
             publish();
         });
-        cuts::after_saving_word();
     }
     if is_in_run {
         runs::begin_gap(site);
     }
     effect
-}
-
-/// Waits for a word that another worker holds back. That one may need the word's lock before it can unlock, so this comes first.
-fn await_word(word: Word) {
-    let page = Address(word.address() as u64).page();
-    if runtime::welcome().job.outlives_workers()
-        && runtime::inspect(move |worker| worker.has_held_back_bytes(page))
-    {
-        word.load();
-    }
 }
 
 /// Whether others must be held while a change is passed on. Where stores are ordered, any call does that.

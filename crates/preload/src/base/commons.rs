@@ -65,7 +65,6 @@ pub enum Place {
     ForkHandlers,
     ThreadNames,
     FutexWaiters,
-    UnusedWords,
     RenewableLoads,
     UsersOfThreadData,
     FileOffsets,

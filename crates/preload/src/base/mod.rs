@@ -47,6 +47,5 @@ pub mod system_calls;
 pub mod thread_flag;
 pub mod trampolines;
 pub mod unlisted_children;
-pub mod unused_words;
 
 pub use stop::{stop, stop_with};

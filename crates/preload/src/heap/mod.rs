@@ -74,7 +74,6 @@ pub fn may_be_mallocs(address: usize) -> bool {
 
 fn prepare((block, contents): (usize, Contents), size: usize, zeroed: bool) -> usize {
     runtime::note_allocation(block..block + size);
-    crate::base::cuts::note_allocation(block..block + size);
     if zeroed && contents != Contents::Zeroes {
         if size > FILLED_BYTES {
             large::discard(std::slice::from_ref(&(block..block + size)));

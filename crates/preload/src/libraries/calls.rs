@@ -103,8 +103,8 @@ fn as_only_loader<R>(work: impl FnOnce() -> R) -> R {
     if !single_thread::holds(lock) {
         return synchronisation::locked(lock, work);
     }
-    // The caller is a constructor or a destructor, whose writes so far will be saved with the loader's.
-    cuts::before_saving();
+    // The caller is a constructor or a destructor, whose writes so far would be saved with the loader's.
+    cuts::leave_to_section(lock);
     work()
 }
 

@@ -72,18 +72,18 @@ unsafe fn begin(word: *mut u32) -> bool {
     if has_seen(word.addr(), read()) {
         return false;
     }
-    if synchronise(Call::Lock(LockId(name_of(word)))).is_err() {
-        stop(format_args!("began an initialisation from within itself, at {word:p}"));
-    }
+    let bytes = word.addr()..word.wrapping_add(1).addr();
+    cuts::lock_when_free(&[bytes], LockId(name_of(word)), |call| {
+        if synchronise(call).is_err() {
+            stop(format_args!("began an initialisation from within itself, at {word:p}"));
+        }
+    });
     INITIALISERS.with(|running| running.push((this_thread(), LockId(name_of(word)))));
     GUARDS.set(GUARDS.get() + 1);
     let mark = read();
     if mark != 0 {
         STATE.with(|state| state.seen.insert(word.addr(), mark));
         leave(word);
-    } else if !ACTIVE.get() && runtime::welcome().run != 0 && cuts::is_in_section() {
-        crate::atomics::ranks::enter_sections();
-        synchronisation::insist(Call::LeaveToOuter(LockId(name_of(word))));
     }
     mark == 0
 }

@@ -9,7 +9,6 @@ use super::inherited::by_libc;
 use super::mutex::{acquire, acquire_as};
 use super::stalled::{self, Kind};
 use super::{any_lock, is_shared, name_of, waits};
-use crate::atomics::ranks::keeping_books;
 use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
@@ -26,7 +25,6 @@ use lockclock_protocol::call::{Answer, Call};
 use lockclock_protocol::job::Consistency;
 use lockclock_protocol::{LockId, WorkerId};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 const MAX_SEATS: u32 = (1 << (u64::BITS - ADDRESS_BITS)) - 1;
@@ -219,16 +217,7 @@ fn forget_if_replaced(lock: Address) {
     }
 }
 
-/// The number of its seats, and its writers.
-fn books(lock: Address) -> Range<u64> {
-    lock.0..lock.0 + SEATS_MARK
-}
-
 fn read(lock: Address, patience: Patience) -> Result<(), c_int> {
-    keeping_books(books(lock), || begin_reading(lock, patience))
-}
-
-fn begin_reading(lock: Address, patience: Patience) -> Result<(), c_int> {
     forget_if_replaced(lock);
     if is_reading(lock) {
         READING.with(|reading| reading.held.get_mut(&own(lock)).map(|(_, depth)| *depth += 1));
@@ -282,11 +271,9 @@ fn write(lock: Address, patience: Patience) -> Result<(), c_int> {
     if is_writing(lock) || is_reading(lock) {
         return Err(own_way(patience));
     }
-    keeping_books(books(lock), || {
-        // That takes a lock and a save, which have no deadline.
-        let is_named = matches!(patience, Patience::Endless) && add_waiter(lock);
-        drive_readers_out(lock, patience, is_named)
-    })
+    // That takes a lock and a save, which have no deadline.
+    let is_named = matches!(patience, Patience::Endless) && add_waiter(lock);
+    drive_readers_out(lock, patience, is_named)
 }
 
 /// Takes the gate, at a moment when no seat is occupied. The caller is named from then on, unless it `is_named` already.
@@ -350,10 +337,6 @@ fn first_occupied(lock: Address, patience: Patience, turn: Duration) -> Option<L
 }
 
 fn unlock(lock: Address) -> c_int {
-    keeping_books(books(lock), || give_up(lock))
-}
-
-fn give_up(lock: Address) -> c_int {
     let given_up = READING.with(|reading| {
         // One thread of a rank may unlock for another.
         let any = reading.held.range((lock, 0)..=(lock, u32::MAX)).next().map(|(&key, _)| key);

@@ -95,7 +95,6 @@ pub unsafe extern "C" fn begin_atomic() {
         if !caller.will_use_shared_memory() {
             return;
         }
-        crate::atomics::ranks::enter_sections();
         if runtime::holding_handlers(take_updates) {
             HOLDS_UPDATES.set(true);
             // It may be sequentially consistent.
@@ -129,7 +128,7 @@ fn take_updates() -> bool {
 pub extern "C" fn end_atomic() {
     static END: Next = Next::new("GOMP_atomic_end\0");
     if HOLDS_UPDATES.replace(false) {
-        cuts::before_saving();
+        cuts::leave_to_section(UPDATES);
         insist(Call::UnlockOwn(UPDATES));
     }
     call_libgomp(&END);

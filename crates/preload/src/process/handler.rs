@@ -99,9 +99,6 @@ fn consider(call: SystemCall) -> Emulated {
     if call.number != libc::SYS_rt_sigreturn {
         atomics::kept::give_up_quietly();
     }
-    if !matches!(call.deed(), system_calls::Deed::Nothing | system_calls::Deed::Signal) {
-        crate::base::cuts::before_waiting();
-    }
     confinement::catch_up();
     let row = system_calls::row(call.number);
     match row.support {

@@ -6,13 +6,16 @@
 //! then another heir is ahead of it. A shard with no heir is never taken from an earlier copy, and neither is
 //! one whose only heir is known to be old. Restoring a backup makes a second history, whose numbers cannot be compared with
 //! the first's. So the newest view counts only if more machines have its history than another.
+//!
+//! After a kill nobody has heard how far each disk had come in its last moments, so a copy of a folder that was made in those cannot be
+//! told from a good one by what it holds. A shard whose heirs are all such copies is used only if all folders are, as in a backup.
 
 use super::image::Image;
 use super::record::{Label, Lineage, Metadata, Run};
 use crate::store::Seq;
 use crate::types::job::Job;
 use crate::types::view::{Chain, Copy};
-use crate::{Epoch, NodeId, ShardId, Slot};
+use crate::{Epoch, NodeId, ShardId, Slot, WorkerId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,18 +24,33 @@ use std::ops::Range;
 /// The epoch of a disk whose node had not begun, or whose log does not say so yet.
 const UNBEGUN: Epoch = Epoch(0);
 
+/// What a job is to do with the data that it finds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// `--resume`: it goes on from there. Otherwise there must be none.
+    pub resume: bool,
+    /// `--resume=if-any`: it starts afresh if there is none.
+    pub may_be_new: bool,
+    /// `--repair`: it goes on even if saved writes may be missing, or a section is there in part.
+    pub repair: bool,
+}
+
 /// What a founder has in its folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inventory {
-    resume: bool,
-    may_be_new: bool,
+    opening: Opening,
     lineage: Option<Lineage>,
     damage: Option<String>,
     standing: Metadata,
+    /// As in its [`Image`].
+    is_copied: bool,
+    has_ended: bool,
     /// Of each whole copy: the earliest place in the log from which it can bring another up, and its own.
     copies: BTreeMap<ShardId, (Seq, Seq)>,
     /// The scratch regions in its copy of the registry.
     scratch: Vec<Range<Address>>,
+    /// The ranks there whose sections are cut.
+    cut: Vec<WorkerId>,
 }
 
 /// Where a shard comes from.
@@ -55,7 +73,7 @@ pub struct Plan {
 /// Why a job does not start.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
-    #[error("only some machines were given --resume; start the same command on every machine")]
+    #[error("only some machines were given --resume or --repair; start the same command on every machine")]
     Disagreement,
     #[error(
         "the data folders of {0} hold an earlier job's data; add --resume to go on from there, or give --data \
@@ -87,25 +105,32 @@ pub enum Refusal {
          those data folders back as the job left them"
     )]
     TooFew(String),
+    #[error(
+        "{0}, so nothing was resumed or changed; add --repair to open the data as a crash would have left it, with a \
+         program that mends what that section was changing"
+    )]
+    Cut(String),
+    #[error(
+        "{0}, so nothing was resumed or changed; put all data folders back as the job left them, or add --repair to go on \
+         from those that are there"
+    )]
+    Unvouched(String),
 }
 
 impl Inventory {
-    /// The same, for a job that `may_be_new` if no disk has been used.
-    pub(crate) fn or_new(self, may_be_new: bool) -> Self {
-        Self { may_be_new, ..self }
-    }
-
-    pub(crate) fn of(image: &Image, resume: bool) -> Self {
+    pub(crate) fn of(image: &Image, opening: Opening) -> Self {
         let release_batch = |kept: &super::Kept| (Seq(kept.seq.0 - kept.recent.len() as u64), kept.seq);
         let registry = image.whole.get(&ShardId::REGISTRY).map(|kept| &kept.store.registry);
         Self {
-            resume,
-            may_be_new: false,
+            opening,
             lineage: image.lineage,
             damage: image.damage.clone(),
             standing: image.standing.clone(),
+            is_copied: image.is_copied,
+            has_ended: image.has_ended,
             copies: image.whole.iter().map(|(&shard, kept)| (shard, release_batch(kept))).collect(),
             scratch: registry.into_iter().flat_map(|registry| registry.scratch()).collect(),
+            cut: registry.into_iter().flat_map(|registry| registry.cut_workers()).collect(),
         }
     }
 }
@@ -129,12 +154,13 @@ pub struct Census<'a> {
 impl Census<'_> {
     /// The plan, with what the user should know of disks that it does without.
     pub fn decide(&self, nonce: u64) -> Result<(Plan, Vec<String>), Refusal> {
-        if self.disks.iter().any(|disk| disk.resume != self.disks[0].resume) {
+        if self.disks.iter().any(|disk| disk.opening != self.disks[0].opening) {
             return Err(Refusal::Disagreement);
         }
         // Nothing is confirmed until every disk has its label, so a first start that failed before that has left nothing.
         let used = self.machines(|disk| disk.standing.label.is_some() || disk.damage.is_some());
-        if self.disks[0].resume && (used.is_some() || !self.disks.iter().all(|disk| disk.may_be_new)) {
+        let Opening { resume, may_be_new, .. } = self.disks[0].opening;
+        if resume && (used.is_some() || !may_be_new) {
             return self.resume(nonce);
         } else if let Some(used) = used {
             return Err(Refusal::Used(used));
@@ -179,10 +205,53 @@ impl Census<'_> {
         };
         let tried = self.disks.iter().flat_map(|disk| &disk.standing.ready_for).map(|run| run.number);
         let run = last.run.successor(tried.fold(last.run.number, u32::max) + 1, nonce);
-        let discarded = self.disks[sources[usize::from(ShardId::REGISTRY.0)].node.0 as usize].scratch.clone();
-        let warnings =
+        let registry = &self.disks[sources[usize::from(ShardId::REGISTRY.0)].node.0 as usize];
+        let restored =
             bad.into_iter().map(|what| format!("{what}; it is being restored from the other copies"));
-        Ok((Plan { run, sources, discarded }, warnings.collect()))
+        let warnings = restored
+            .chain(self.check_copies(last, &good)?)
+            .chain(self.check_sections(&registry.cut, &last.job)?)
+            .collect();
+        Ok((Plan { run, sources, discarded: registry.scratch.clone() }, warnings))
+    }
+
+    /// Gives a warning if some saved writes may be missing, and the data may be opened all the same.
+    fn check_copies(&self, last: &Label, good: &BTreeMap<NodeId, Epoch>) -> Result<Option<String>, Refusal> {
+        planted::bug!(CopiedFolderTrusted => return Ok(None));
+        let disk = |node: &NodeId| &self.disks[last.job.slot_of(*node).index()];
+        let is_of_run = |disk: &Inventory| disk.standing.label.as_ref().is_some_and(|it| it.run == last.run);
+        let has_ended = good.keys().map(disk).any(|disk| disk.has_ended && is_of_run(disk));
+        let is_backup = last.view.nodes().all(|node| good.contains_key(&node) && disk(&node).is_copied);
+        let heirs = |chain: &Chain| {
+            let whole = chain.copies.iter().filter(|it| it.filled && good.contains_key(&it.node));
+            Vec::from_iter(whole.map(|it| it.node))
+        };
+        let unvouched =
+            last.view.chains.iter().map(heirs).filter(|it| it.iter().all(|node| disk(node).is_copied));
+        let slots = BTreeSet::from_iter(unvouched.flatten().map(|node| last.job.slot_of(node)));
+        if has_ended || is_backup || slots.is_empty() {
+            return Ok(None);
+        }
+        let doubt = format!(
+            "the last job was killed, and some of its last writes could only be in the data folders of {}, which are copies and may be older",
+            self.job.name_machines(slots.into_iter())
+        );
+        if self.disks[0].opening.repair { Ok(Some(doubt)) } else { Err(Refusal::Unvouched(doubt)) }
+    }
+
+    /// Gives a warning for each of these workers, if the data may be opened with their sections cut.
+    fn check_sections(&self, cut: &[WorkerId], earlier: &Job) -> Result<Vec<String>, Refusal> {
+        planted::bug!(CutSectionResumed => return Ok(Vec::new()));
+        let describe = |&worker: &WorkerId| {
+            format!(
+                "the last job ended while {} was in a critical section, and others had gone on from a part of that",
+                earlier.name_of(worker)
+            )
+        };
+        match cut.first() {
+            Some(worker) if !self.disks[0].opening.repair => Err(Refusal::Cut(describe(worker))),
+            _ => Ok(cut.iter().map(|it| format!("{}; the rest of it is lost", describe(it))).collect()),
+        }
     }
 
     fn check_shape(&self, earlier: &Job) -> Result<(), Refusal> {

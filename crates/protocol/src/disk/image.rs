@@ -39,6 +39,12 @@ pub(crate) struct Image {
     pub lineage: Option<Lineage>,
     pub damage: Option<String>,
     pub standing: Metadata,
+    /// The last segment whose birth is on record, and that birth.
+    pub born: Option<(u64, u128)>,
+    /// That segment has another now, so this may be the folder as it was at some earlier moment.
+    pub is_copied: bool,
+    /// The last run has ended in good order, so any folder that lacks something of it shows less progress than this one has observed.
+    pub has_ended: bool,
     pub whole: BTreeMap<ShardId, Kept>,
     filling: BTreeMap<ShardId, Kept>,
     /// The shards that the last checkpoint lacks, unless it is complete.
@@ -79,12 +85,15 @@ impl Image {
             }
             Record::Restart(discarded) => {
                 let Label { job, .. } = self.standing.label.as_ref().ok_or(OutOfOrder::NoView)?;
+                self.has_ended = false;
                 for (&shard, kept) in &mut self.whole {
                     kept.store.restart(shard, job, discarded);
                     kept.recent.clear();
                 }
             }
             Record::Copy(shard, entry) => self.replay_entry(*shard, entry)?,
+            &Record::Born(segment, birth) => self.born = Some((segment, birth)),
+            Record::Ended => self.has_ended = true,
             Record::Ready(_) | Record::Progress(_) | Record::Observed(..) => {}
         }
         Ok(())

@@ -19,6 +19,7 @@ pub(crate) mod record;
 mod scratch;
 
 pub use self::log::{Folder, Log};
+pub use census::Opening;
 pub use log_size::USUAL_SLACK;
 
 pub(crate) use image::Kept;

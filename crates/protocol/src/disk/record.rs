@@ -109,6 +109,10 @@ pub enum Record {
     Observed(NodeId, u64),
     /// Part of a copy.
     Copy(ShardId, Entry),
+    /// The [birth](super::Folder::birth) of the segment with this number, which has this record. A copy of the folder has another.
+    Born(u64, u128),
+    /// The job has ended, and the others' progress is their last.
+    Ended,
 }
 
 /// What happens to one copy of a shard.

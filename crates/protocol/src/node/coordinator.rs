@@ -231,8 +231,8 @@ impl Coordinator {
             // A rank that passes the runtime on its way out has left by now. After any other status the registry ends the job.
             Ask::Exit(worker, Exit::Status(0)) if cx.job.mode != Mode::Threads && is_in_cut_section(worker) => {
                 self.asks.push(Ask::Stop(format!(
-                    "{} ended without libc's exit, in a critical section that cannot be discarded: an atomic change or an \
-                     initialiser within it has been saved; unlock first",
+                    "{} ended without libc's exit, in a critical section that cannot be discarded: others have gone on from \
+                     a part of it; unlock first",
                     cx.job.name_of(worker)
                 )))
             }

@@ -116,8 +116,8 @@ impl Node {
 
     /// Makes a new node keep what it saves on disk. Either all nodes of a job do, or none.
     #[must_use]
-    pub fn with_disk(self, resume: bool, may_be_new: bool, boot: u64) -> Self {
-        Self { data: Some(Data { resume, may_be_new, nonce: boot }), ..self }
+    pub fn with_disk(self, opening: crate::disk::Opening, boot: u64) -> Self {
+        Self { data: Some(Data { opening, nonce: boot }), ..self }
     }
 
     /// Keeps a new node out of a job that has formed without it.

@@ -49,6 +49,8 @@ pub enum Ask {
     SavedPrivately,
     /// A worker takes back its arrival at a barrier, which was this question. That is refused as busy, unless it has been answered.
     Withdraw(WorkerId, u64),
+    /// From a worker's node: whether it has a section that is [cut](crate::types::call::Call::LeaveToOuter).
+    Cut(WorkerId, bool),
 }
 
 /// Something that every node is told, once and in order, and at once if it concerns that node.
@@ -74,11 +76,13 @@ pub enum Fact {
     Orphan,
     /// These pages are no longer scratch.
     UnmarkedScratch(Range<Page>),
+    /// What this node has [asked](Ask::Cut) is on record.
+    Cut(WorkerId, NodeId, bool),
 }
 
 impl Fact {
     pub(crate) fn concerns(&self, node: NodeId) -> bool {
-        !matches!(*self, Self::Spawned(_, at, _) if at != node)
+        !matches!(*self, Self::Spawned(_, at, _) | Self::Cut(_, at, _) if at != node)
     }
 
     /// Without what this node has no use for.
@@ -118,7 +122,9 @@ pub(crate) enum Exposure {
     None,
     /// They may wait for its writes without its locks.
     HeldBack,
-    /// And a section is [cut](crate::types::call::Call::Cut).
+    /// Only in logs of format 15: a section has changes in that format's ledger, which tells whether it can be discarded.
+    Ledgered,
+    /// A section is [cut](crate::types::call::Call::LeaveToOuter).
     Cut,
 }
 
@@ -179,7 +185,14 @@ impl Registry {
     pub(crate) fn restart(&mut self, job: &Job) {
         let mut regions = std::mem::take(&mut self.regions);
         regions.retain(|(term, _), _| *term == Term::Lasting);
-        *self = Self { regions, dealt: self.dealt, ..Self::new(job) };
+        // A lock's mark is in its region, so every later job must look for it.
+        let facts = Vec::from_iter(self.facts.iter().find(|&fact| *fact == Fact::Orphan).cloned());
+        *self = Self { regions, dealt: self.dealt, facts, ..Self::new(job) };
+    }
+
+    /// The workers that have a section which is cut.
+    pub(crate) fn cut_workers(&self) -> impl Iterator<Item = WorkerId> {
+        (0..).map(WorkerId).zip(&self.workers).filter(|(_, it)| it.exposure == Exposure::Cut).map(|it| it.0)
     }
 
     /// Where the scratch regions are.
@@ -223,6 +236,7 @@ impl Registry {
             | Ask::Spawn(worker, ..)
             | Ask::Exit(worker, _)
             | Ask::Withdraw(worker, _)
+            | Ask::Cut(worker, _)
             | Ask::Asleep(worker, _) => self.find(*worker).is_ok(),
             Ask::Stop(_)
             | Ask::OutOfMemory(..)
@@ -284,6 +298,14 @@ impl Registry {
             Ask::Withdraw(worker, number) => {
                 if self.record(*worker).asked == *number && self.barriers.withdraw(*worker) {
                     self.answer(*worker, Err(Refusal::Busy), false);
+                }
+            }
+            &Ask::Cut(worker, is_cut) => {
+                let record = self.record(worker);
+                if (record.exposure == Exposure::Cut) != is_cut {
+                    record.exposure = if is_cut { Exposure::Cut } else { Exposure::HeldBack };
+                    let fact = Fact::Cut(worker, record.node, is_cut);
+                    self.facts.push(fact);
                 }
             }
             Ask::GiveUp(barrier) => self.give_up_on(*barrier, job),
@@ -383,8 +405,8 @@ impl Registry {
                 *exposure = Exposure::HeldBack.max(*exposure);
                 Ok(Answer::Done)
             }
-            Question::HasCutSection(has_one) => {
-                self.record(worker).exposure = if has_one { Exposure::Cut } else { Exposure::HeldBack };
+            Question::HasLedgeredSection(has_one) => {
+                self.record(worker).exposure = if has_one { Exposure::Ledgered } else { Exposure::HeldBack };
                 Ok(Answer::Done)
             }
             Question::HandlesDeaths => {
@@ -485,10 +507,11 @@ impl Registry {
                 }),
                 ..ending
             }),
-            _ if self.record(worker).exposure == Exposure::Cut => {
+            _ if self.record(worker).exposure >= Exposure::Ledgered => {
                 self.end(Ending::failed(format!(
-                    "{}, in a critical section that cannot be discarded: an atomic change, an initialiser or a constructor within it \
-                     has been saved. Move that out of the section",
+                    "{}, in a critical section that cannot be discarded: a part of it has been passed on. That happens once \
+                     another has waited a second for an atomic or an initialiser within it, or a long inner section has \
+                     changed its word on the stack. Move those out of the section",
                     death.describe(job)
                 )))
             }

@@ -8,7 +8,7 @@
 //! new run begins, and copies that have moved are deleted, only when every disk is ready for it.
 
 use crate::context::{Context, Event};
-use crate::disk::census::{Census, Inventory, Plan};
+use crate::disk::census::{Census, Inventory, Opening, Plan};
 use crate::disk::image::{Image, Kept};
 use crate::disk::log_writer::{AfterSync, LogWriter};
 use crate::disk::record::{Entry, Label, Record, Run};
@@ -29,10 +29,8 @@ pub type Opened = Result<BTreeMap<ShardId, Kept>, String>;
 /// How a node of a job with `--data` starts.
 #[derive(Clone, Copy, Default)]
 pub struct Data {
-    /// Whether the job has `--resume`.
-    pub resume: bool,
-    /// Whether that is `--resume=if-any`.
-    pub may_be_new: bool,
+    /// What it does with the data that it finds.
+    pub opening: Opening,
     /// Differs for each start.
     pub nonce: u64,
 }
@@ -61,13 +59,13 @@ impl Startup {
 
     /// A node that comes back to a running job is filled by the others, so it need not read what it had.
     pub fn poll_disk_task(&mut self, cx: &Context) -> Option<DiskTask> {
-        let work = if self.data.resume && cx.is_founder() { Work::Load } else { Work::Glance };
+        let work = if self.data.opening.resume && cx.is_founder() { Work::Load } else { Work::Glance };
         (!std::mem::replace(&mut self.asked, true)).then_some(DiskTask(work))
     }
 
     pub fn handle_image(&mut self, image: Box<Image>, cx: &mut Context) {
         if cx.is_founder() {
-            let inventory = Box::new(Inventory::of(&image, self.data.resume).or_new(self.data.may_be_new));
+            let inventory = Box::new(Inventory::of(&image, self.data.opening));
             cx.send(COUNTER, Message::Disk(DiskMessage::Inventory(inventory)));
         }
         self.image = Some(image);

@@ -86,14 +86,13 @@ pub enum Call {
     PublishAroundSections,
     /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
     PublishSection(LockId),
-    /// Leaves what has been written under this lock to the sections around it, so that its own unlock saves nothing.
+    /// Leaves what has been written under this lock to the sections around it, so that its own unlock saves nothing, and holds all
+    /// their bytes back. It is for the lock of an atomic or an initialiser, in a job that outlives the worker. If another worker
+    /// waits for those writes for long, the sections are *cut*: they are published so far, and this worker's death then ends the job.
     LeaveToOuter(LockId),
-    /// Part of this lock's section is about to be saved, by an inner lock that is not the program's. If the job outlives the
-    /// worker, then until an unlock has saved the rest, nobody else is granted the worker's locks, and its death ends the job.
+    /// Part of this lock's section is about to be saved, by an inner lock that is not the program's. So it is cut, and can no longer
+    /// be discarded.
     Cut(LockId),
-    /// Takes that back, since what was saved has been undone. The node hears of it with the next release, and only then may the
-    /// registry be [told](Question::HasCutSection): a death in between must not leave the locks kept in a job that goes on.
-    EndCut(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {
@@ -198,8 +197,8 @@ pub enum Question {
     Orphan,
     /// Takes back a [`Question::MarkScratch`], since these pages are being freed.
     UnmarkScratch(Range<Page>),
-    /// Says whether the worker has a section that is [cut](Call::Cut). The page logic asks this by itself.
-    HasCutSection(bool),
+    /// Only in logs of format 15: says whether the worker has a section with a change in that format's ledger.
+    HasLedgeredSection(bool),
     /// Refused with [`Refusal::WrongSize`] unless a region of this name has been made.
     HasRegion(String),
 }

@@ -145,6 +145,8 @@ pub struct Welcome {
     pub start: Vec<u8>,
     /// Tells the job from the earlier ones whose regions it has resumed. Zero if regions are not kept on disk.
     pub run: u32,
+    /// Whether the job has `--repair`.
+    pub repairs: bool,
 }
 
 /// The two ways to write a program.

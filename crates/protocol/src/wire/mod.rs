@@ -130,6 +130,8 @@ pub enum HoldingBack {
     All(Vec<(Page, HeldBytes)>),
     /// The answer to either.
     Noted,
+    /// To the worker's node: a worker here has waited for long for its atomic's change, or its initialiser.
+    Wanted,
 }
 
 /// What a condition variable's home is to do. Each is answered by [`Message::Done`].

@@ -7,29 +7,30 @@
 //! The nodes are told the values too, so that a load which takes in more than its function needs can find out that it need not wait.
 //! And they are told the stamps, so that a store over such bytes need not.
 //!
-//! An atomic or an initialiser is saved at once all the same, which *cuts* the section around it. The registry logs that first, and is
-//! told again once an unlock has saved the rest. If the worker dies in between, the registry ends the job, and the worker's locks are
-//! never granted again: its node keeps them, and if that has died too, the job does not settle.
+//! The change of an atomic or an initialiser within a section is held back in the same way. But a right program may wait, in that
+//! section, for a worker that needs the change first. So the node is given all the values, and *cuts* the section if another worker
+//! waits for long: it publishes them, and tells this worker, whose copies then show what others store over them.
 
 use super::Worker;
 use super::plan::{Ending, Step};
 use super::writes::Section;
 use crate::LockId;
 use crate::types::byte_set::{ByteSet, HeldBytes};
-use crate::types::call::Question;
-use crate::wire::request::Request;
-use lockclock_memory::{Address, Page, PageDiff};
+use crate::types::call::{Question, Refusal};
+use crate::wire::request::{Done, Request};
+use lockclock_memory::{Address, Changes, Page};
 use std::collections::BTreeMap;
 use std::ops::Range;
-
-/// Once bytes of more pages than this are held back, the nodes are not told the values of a page between two others.
-const MOST_PAGES_TOLD: usize = 64;
 
 #[derive(Default)]
 pub(super) struct HeldBack {
     /// What the nodes have been told.
     bytes: BTreeMap<Page, HeldBytes>,
     has_told_registry: bool,
+    /// What the node has published of those, until the worker is next shown others' writes.
+    published: Changes,
+    /// Whether the node's last answer has said that some such bytes are unsaved.
+    pub is_cut: bool,
 }
 
 impl Worker {
@@ -39,7 +40,7 @@ impl Worker {
         let outer = inner.map(|inner| self.writes.unsaved_outside(inner));
         let saved = match outer {
             Some(None) => return,
-            _ if self.is_outlived => return self.hold_back(inner),
+            _ if self.is_outlived => return self.hold_back(inner, BTreeMap::new()),
             Some(Some(outer)) => vec![outer],
             // The oldest section has the writes of all, so it goes first and they are saved as one.
             None => self.held().collect(),
@@ -64,36 +65,53 @@ impl Worker {
         self.writes.sections.iter().filter(move |section| section.lock == lock).flat_map(Section::written)
     }
 
-    pub(super) fn plan_cut(&mut self, lock: LockId) {
-        if !self.is_outlived {
-            let around = self.writes.sections.iter_mut().rev().skip_while(|it| it.lock != lock);
-            return around.for_each(|it| it.is_cut = true);
-        }
-        if self.cut_sections().next().is_none() {
-            self.steps.push_back(Step::Ask(Question::HasCutSection(true)));
-        }
-        self.writes.section(lock).expect("the lock is held").is_cut = true;
+    /// Whether its node may have cut a section since its last answer.
+    pub fn may_be_cut(&self) -> bool {
+        self.held_back.bytes.values().any(|held| !held.atomic.is_empty())
     }
 
-    /// Follows the release of an unlock, which would have saved all that was written in its section and those within it anyway.
+    pub(super) fn plan_cut(&mut self, lock: LockId) {
+        let around = self.writes.sections.iter_mut().rev().skip_while(|it| it.lock != lock);
+        around.for_each(|it| it.is_cut = true);
+    }
+
+    /// An unlock saves all that was written in its section and those within it.
     pub(super) fn plan_end_of_cuts(&mut self, lock: LockId) {
-        if self.is_outlived && self.cut_sections().next().is_some() {
+        if self.is_outlived {
             self.writes.sections.iter_mut().skip_while(|it| it.lock != lock).for_each(|it| it.is_cut = false);
-            if self.cut_sections().next().is_none() {
-                self.steps.push_back(Step::Ask(Question::HasCutSection(false)));
+        }
+    }
+
+    /// Leaves what an atomic or an initialiser has written under this lock to the sections around it.
+    pub(super) fn leave_to_outer(&mut self, lock: LockId) {
+        self.sifting.last_hand_over = self.time;
+        let left = self.writes.leave_to_outer(lock);
+        self.hold_back(None, left.iter().map(|(page, diff)| (page, ByteSet::of(diff))).collect());
+    }
+
+    /// Takes what an answer says of the bytes that the node has published. Until stale pages are given up, those may lack them.
+    pub(super) fn follow_cuts(&mut self, step: &Step, done: &Done) {
+        self.held_back.is_cut = done.is_cut;
+        done.published.iter().for_each(|bytes| self.held_back.published.merge(bytes));
+        if step.shows_writes() && !matches!(done.outcome, Err(Refusal::Busy | Refusal::TimedOut)) {
+            for (page, diff) in std::mem::take(&mut self.held_back.published) {
+                self.generation += u64::from(self.writes.uncover(page, &diff));
             }
         }
     }
 
-    fn hold_back(&mut self, inner: Option<LockId>) {
+    /// `atomic` are the bytes that an atomic or an initialiser has just written.
+    fn hold_back(&mut self, inner: Option<LockId>, atomic: BTreeMap<Page, ByteSet>) {
         // Those of the known bytes that others have overwritten, or freed, are no longer among the unreleased ones.
-        let with_known = |(page, diff): (Page, PageDiff)| match self.held_back.bytes.get(&page) {
+        let with_known = |(page, diff)| match self.held_back.bytes.get(&page) {
             Some(known) => (page, ByteSet::of(&diff).with(&self.left_of(page, known))),
             None => (page, ByteSet::of(&diff)),
         };
-        let changed = self.note_held_back(self.writes.unreleased_outside(inner).map(with_known).collect());
-        if !changed.is_empty() {
-            self.steps.push_front(Step::Send(Request::HoldBack(changed).into()));
+        let pages =
+            self.note_held_back(self.writes.unreleased_outside(inner).map(with_known).collect(), &atomic);
+        if !pages.is_empty() {
+            self.steps
+                .push_front(Step::Send(Request::HoldBack { pages, is_change: !atomic.is_empty() }.into()));
             if !std::mem::replace(&mut self.held_back.has_told_registry, true) {
                 self.steps.push_front(Step::Ask(Question::HoldsBack));
             }
@@ -105,15 +123,21 @@ impl Worker {
     }
 
     /// Notes that these are now the bytes of these pages, and gives what the nodes have yet to be told.
-    fn note_held_back(&mut self, sets: BTreeMap<Page, ByteSet>) -> Vec<(Page, HeldBytes)> {
+    fn note_held_back(
+        &mut self,
+        sets: BTreeMap<Page, ByteSet>,
+        atomic: &BTreeMap<Page, ByteSet>,
+    ) -> Vec<(Page, HeldBytes)> {
+        let needs_values = !atomic.is_empty() || self.may_be_cut();
         let known = &mut self.held_back.bytes;
         sets.keys().for_each(|&page| _ = known.entry(page).or_default());
         let mut changed = Vec::new();
         for (page, set) in sets {
-            let neighbours = [Page(page.0.wrapping_sub(1)), page.next()];
-            let is_told =
-                known.len() <= MOST_PAGES_TOLD || !neighbours.iter().all(|it| known.contains_key(it));
-            let held = HeldBytes { set, written: self.writes.unreleased(page).filter(|_| is_told).cloned() };
+            let is_told = needs_values || HeldBytes::are_values_told(known, page);
+            let written = self.writes.unreleased(page).filter(|_| is_told).cloned();
+            let atomic =
+                atomic.get(&page).cloned().unwrap_or_default().with(&known[&page].atomic).among(&set);
+            let held = HeldBytes { set, written, atomic };
             if known[&page] != held {
                 known.insert(page, held.clone());
                 changed.push((page, held));
@@ -129,9 +153,9 @@ impl Worker {
             let left = self.left_of(page, known);
             (left != known.set).then_some((page, left))
         });
-        let changed = self.note_held_back(shrunk.collect());
-        if !changed.is_empty() {
-            self.steps.push_front(Step::Send(Request::HoldBack(changed).into()));
+        let pages = self.note_held_back(shrunk.collect(), &BTreeMap::new());
+        if !pages.is_empty() {
+            self.steps.push_front(Step::Send(Request::HoldBack { pages, is_change: false }.into()));
             self.steps.push_front(Step::Publish(None));
         }
     }

@@ -50,6 +50,13 @@ impl Worker {
         self.writes.watched()
     }
 
+    /// Learns where the stack's pointer is at a watched instruction, if that is on the worker's own stack.
+    pub fn note_stack_pointer(&mut self, pointer: Address, memory: &impl Memory) {
+        if memory.stack().contains(&pointer.page()) {
+            self.writes.note_stack_pointer(pointer);
+        }
+    }
+
     /// Whether another worker may hold bytes of this page back.
     pub fn has_held_back_bytes(&self, page: Page) -> bool {
         self.watch.held_back.contains(&page)

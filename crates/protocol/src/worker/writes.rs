@@ -6,14 +6,16 @@
 //! that would be many, the worker publishes after the first release instead, which shows them to everybody.
 
 use crate::LockId;
+use crate::types::byte_set::ByteSet;
 use crate::types::shared::{Shared, are_same, change_all};
-use lockclock_memory::{Address, Changes, Page, PageBytes, PageDiff, Stamp};
+use lockclock_memory::{Address, Changes, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 /// After so many [watched](super::watch) instructions in one inner section, only its stores are watched, and none on the worker's
 /// stack. There its release takes whole the words that it changes from then on: dead frames lie beside almost every local variable.
+/// If that takes an outer section's byte of a live frame, nothing tells whether the inner one has stored it, so the outer one is cut.
 const MOST_WATCHED: u64 = 2048;
 const ALL_PAGES: Range<Page> = Page(0)..Page(u64::MAX);
 
@@ -29,8 +31,7 @@ pub(super) struct Section {
     pub is_partly_saved: bool,
     /// Whether the worker has said that its lock is one of the program's.
     pub is_programs: bool,
-    /// Part of what the program wrote in it, or in such a section within it, has been saved before its end. An atomic's own change
-    /// counts only if the job [outlives](super::held_back) the worker.
+    /// Part of what the program wrote in it, or in such a section within it, has been saved before its end.
     pub is_cut: bool,
     /// It has stored over unsaved bytes of an outer section, other than on the worker's stack. Only watched stores are seen.
     pub builds_on_outer: bool,
@@ -40,6 +41,8 @@ pub(super) struct Section {
     unseen: Range<Page>,
     /// Until when it was watched there too, if ever.
     seen_until: Option<Stamp>,
+    /// The highest that the stack's pointer has been seen in it. What outer sections have written below is of calls that had returned.
+    dead_below: Address,
     pages: Pages,
 }
 
@@ -102,6 +105,7 @@ impl Writes {
             watched: 0,
             unseen,
             seen_until: None,
+            dead_below: Address(0),
             pages,
         });
     }
@@ -162,6 +166,10 @@ impl Writes {
         }
     }
 
+    pub fn note_stack_pointer(&mut self, pointer: Address) {
+        self.sections.iter_mut().for_each(|section| section.dead_below = section.dead_below.max(pointer));
+    }
+
     /// A page's unreleased bytes that are not bound to a section, if there are any.
     fn outside(&self, section: Option<&Section>, page: Page) -> Option<PageDiff> {
         let mut diff = self.unreleased.get(page)?.clone();
@@ -181,13 +189,13 @@ impl Writes {
         self.sections.retain(|section| section.lock != lock);
     }
 
-    /// Unbinds a section's writes from its own lock, unless that has become the outermost.
-    pub fn leave_to_outer(&mut self, lock: LockId) {
+    /// Unbinds a section's writes from its own lock, unless that has become the outermost, and gives them.
+    pub fn leave_to_outer(&mut self, lock: LockId) -> Changes {
         let index = self.sections.iter().position(|it| it.lock == lock).expect("the lock is held");
-        if let [.., outer, section] = &mut self.sections[..=index] {
-            outer.has_unsaved |= std::mem::take(&mut section.has_unsaved);
-            section.pages.clear();
-        }
+        let [.., outer, section] = &mut self.sections[..=index] else { return Changes::default() };
+        outer.has_unsaved |= std::mem::take(&mut section.has_unsaved);
+        let pages = std::mem::take(&mut section.pages).into_iter();
+        pages.filter_map(|(page, diff)| Some((page, Arc::unwrap_or_clone(diff?)))).collect()
     }
 
     /// Forgets the open sections, with their writes.
@@ -269,7 +277,7 @@ impl Writes {
         }
         let section = self.section(lock).expect("the lock is held");
         let (pages, unseen) = (std::mem::take(&mut section.pages), section.unseen.clone());
-        let seen_until = section.seen_until;
+        let (seen_until, dead_below) = (section.seen_until, section.dead_below);
         let opened = pages.keys().copied().collect();
         let completions = self.completions(&pages, unseen, seen_until);
         let is_repeated = |(_, diff): &(&Page, &Shared<PageDiff>)| {
@@ -282,10 +290,28 @@ impl Writes {
             self.unreleased = Changes::default();
         } else {
             planted::bug!(TornWord => let completions = Changes::default());
+            if seen_until.is_some() {
+                self.cut_by(&completions, &changes, dead_below);
+            }
             changes.extend(completions);
             self.unreleased.drop_covered(&changes);
         }
         (changes, opened)
+    }
+
+    /// Marks the sections as cut whose unsaved bytes in live frames a release takes with its `own`.
+    fn cut_by(&mut self, completions: &Changes, own: &Changes, dead_below: Address) {
+        let mut taken = completions.clone();
+        taken.drop_covered(own);
+        for (page, diff) in taken.iter() {
+            let Some(unsaved) = self.unreleased.get(page) else { continue };
+            let taken = ByteSet::of(diff).among(&ByteSet::of(unsaved));
+            let live = dead_below.0.saturating_sub(page.start().0) as usize..PAGE_SIZE;
+            for section in &mut self.sections {
+                let Some(Some(bound)) = section.pages.get(&page) else { continue };
+                section.is_cut |= ByteSet::of(bound).among(&taken).meets(live.clone());
+            }
+        }
     }
 
     /// Whether the other sections would send more than `most` of the last release's bytes again. If so, a publication

@@ -54,6 +54,8 @@ pub struct Oracle {
     /// Waiters that the signals so far may still wake.
     wakeups: BTreeMap<CondId, usize>,
     regions: BTreeMap<String, Address>,
+    /// The pages on which the program judges for itself, since it uses atomics there.
+    unjudged: Vec<Page>,
     /// Whether any worker or machine has failed.
     troubled: bool,
     lost_a_node: bool,
@@ -153,6 +155,7 @@ impl Oracle {
             published: Knowledge::default(),
             wakeups: BTreeMap::new(),
             regions: BTreeMap::new(),
+            unjudged: Vec::new(),
             troubled: false,
             lost_a_node: false,
             handles_deaths: job.mode != Mode::Threads,
@@ -228,9 +231,16 @@ impl Oracle {
         self.workers.iter().all(|worker| worker.life != Life::Running)
     }
 
+    /// Lets the program load and store anything on a page.
+    pub fn look_away(&mut self, page: Page) {
+        if !self.unjudged.contains(&page) {
+            self.unjudged.push(page);
+        }
+    }
+
     /// Checks what a worker loaded.
     pub fn load(&mut self, id: WorkerId, start: Address, values: &[u8]) {
-        if self.is_dead(id) {
+        if self.is_dead(id) || self.unjudged.contains(&start.page()) {
             return;
         }
         let known = &self.workers[id.0 as usize].known;
@@ -252,7 +262,7 @@ impl Oracle {
 
     /// Tells whether a worker may store this byte without a race, and if so records that it did.
     pub fn store(&mut self, id: WorkerId, at: Address, value: u8) -> bool {
-        if self.is_dead(id) {
+        if self.is_dead(id) || self.unjudged.contains(&at.page()) {
             return true;
         }
         if !self.may_change(id, at) {
@@ -399,7 +409,7 @@ impl Oracle {
                 self.pass_on_unlocked(id);
                 self.unlock(id, lock, publishes);
             }
-            &Call::Wait { lock, .. } => self.unlock(id, lock, publishes),
+            &(Call::Wait { lock, .. } | Call::UnlockOwn(lock)) => self.unlock(id, lock, publishes),
             &Call::Signal { cond, all, publishes } => {
                 self.begin_signal(id, publishes);
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
@@ -460,7 +470,8 @@ impl Oracle {
             }
             (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
-            (Call::Stay, Ok(Answer::Done)) => {}
+            (Call::UnlockOwn(_), Ok(Answer::Done)) => self.confirm(id),
+            (Call::Stay | Call::LeaveToOuter(_), Ok(Answer::Done)) => {}
             (Call::Discard(pages), Ok(Answer::Done)) => self.discard(id, pages),
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),

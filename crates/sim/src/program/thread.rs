@@ -177,7 +177,7 @@ impl Thread {
     pub async fn call(&self, call: Call, patience: Patience) -> Outcome {
         let (released, acquired) = match call {
             Call::Lock(lock) | Call::TryLock(lock) => (None, Some(lock)),
-            Call::Unlock(lock) => (Some(lock), None),
+            Call::Unlock(lock) | Call::UnlockOwn(lock) => (Some(lock), None),
             Call::Wait { lock, .. } => (Some(lock), Some(lock)),
             _ => (None, None),
         };
@@ -229,6 +229,27 @@ impl Thread {
     /// Ends a section.
     pub async fn unlock(&self, lock: LockId) {
         self.just(Call::Unlock(lock)).await;
+    }
+
+    /// Has the oracle pass over the page of this address. The program must check what it finds there.
+    pub fn judge_alone(&self, at: Address) {
+        self.oracle.borrow_mut().look_away(at.page());
+    }
+
+    /// Adds one to a word on such a page, under that word's `lock`, as the runtime does for an atomic. Gives what it had been.
+    pub async fn count(&self, word: Address, lock: LockId) -> u64 {
+        let is_in_section = !self.held().is_empty();
+        self.just(Call::Publish).await;
+        self.get(word).await;
+        self.lock(lock).await;
+        let old = self.get(word).await;
+        self.set(word, old + 1).await;
+        if is_in_section {
+            self.just(Call::LeaveToOuter(lock)).await;
+        }
+        self.just(Call::UnlockOwn(lock)).await;
+        self.just(Call::Publish).await;
+        old
     }
 
     /// Wakes one waiter, or all.

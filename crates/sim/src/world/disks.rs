@@ -3,7 +3,7 @@
 use super::{Event, World};
 use crate::platter::Platter;
 use crate::{Oracle, trace};
-use lockclock_protocol::disk::{DiskTask, Log};
+use lockclock_protocol::disk::{DiskTask, Log, Opening};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::{Machine, Slot};
 use std::time::Duration;
@@ -14,6 +14,8 @@ pub struct Data {
     pub platters: Vec<Platter>,
     /// The judge of the jobs before, if this one resumes them.
     pub earlier: Option<Oracle>,
+    /// Whether it has `--repair`.
+    pub repairs: bool,
     /// See [`Log::new`].
     pub slack: usize,
     /// The most that a disk task usually takes.
@@ -24,7 +26,7 @@ pub struct Data {
 
 /// The disks of a running job.
 pub(super) struct Disks {
-    pub resume: bool,
+    pub opening: Opening,
     data: Data,
     /// The log of each node, with the disk task that it is doing.
     logs: Vec<(Log<Platter>, Option<DiskTask>)>,
@@ -37,7 +39,8 @@ impl Disks {
             .iter()
             .map(|platter| (Log::new(platter.clone(), data.slack).audited(), None))
             .collect();
-        Self { resume, data, logs }
+        let opening = Opening { resume, may_be_new: false, repair: data.repairs };
+        Self { opening, data, logs }
     }
 }
 

@@ -74,7 +74,7 @@ impl World {
         self.host_mut(slot).image = image.clone();
         let mut node = Node::new(slot, job, Box::new(image), boot, self.setup.packet_limit, now);
         if let Some(disks) = &self.disks {
-            node = node.with_disk(disks.resume, false, boot);
+            node = node.with_disk(disks.opening, boot);
         }
         self.stop_disk(slot);
         self.host_mut(slot).node = Some(node);

@@ -9,14 +9,19 @@ use std::rc::Rc;
 
 /// Three machines with slow disks, and two ranks that are not on the last.
 fn with_disks(platters: &[Platter; 3], earlier: Option<Oracle>) -> Story {
+    Story::formed(world_of(platters, earlier), 2)
+}
+
+fn world_of(platters: &[Platter; 3], earlier: Option<Oracle>) -> World {
     let data = Data {
         platters: platters.into(),
         earlier,
+        repairs: false,
         slack: USUAL_SLACK,
         latency: TIMEOUT / 100,
         fuse: u64::MAX,
     };
-    Story::formed(World::with_data(Story::setup(3, 2), Dice::new(0), Box::new(|_| None), Some(data)), 2)
+    World::with_data(Story::setup(3, 2), Dice::new(0), Box::new(|_| None), Some(data))
 }
 
 fn without_the_last_machine(platters: &[Platter; 3]) -> Story {
@@ -64,5 +69,31 @@ fn a_machine_that_joins_while_disks_are_busy_leaves_every_log_readable() {
         let mut story = with_disks(&platters, Some(story.world.into_oracle()));
         assert_eq!(story.world.tally().damaged_disks, 0);
         assert_eq!(places.map(|(lock, x)| story.reads(1, lock, x)), counts);
+    }
+}
+
+/// The kill comes before any other node has heard of the last write.
+#[test]
+pub fn a_folder_from_just_before_a_kill_is_not_trusted_alone() {
+    for (old, lost, is_refused) in
+        [(&[1][..], &[2][..], true), (&[1, 2], &[], true), (&[1], &[], false), (&[], &[2], false)]
+    {
+        let mut platters = <[Platter; 3]>::default();
+        let mut story = with_disks(&platters, None);
+        let x = story.page_at(&[1, 2]);
+        let lock = story.lock_at(&[1, 2], x);
+        story.writes(0, lock, x, 1);
+        story.world.run_for(TIMEOUT);
+        let copies = platters.each_ref().map(Platter::copy);
+        story.writes(1, lock, x, 2);
+        let earlier = story.world.into_oracle();
+        old.iter().for_each(|&index: &usize| platters[index] = copies[index].clone());
+        lost.iter().for_each(|&index: &usize| platters[index] = Platter::default());
+        let mut world = world_of(&platters, Some(earlier));
+        world.run_until(TIMEOUT * 20, |world| world.workers().next().is_some() || world.ending().is_some());
+        match world.ending().and_then(|it| it.reason.as_ref()) {
+            Some(refusal) => assert!(is_refused && refusal.contains("which are copies"), "{refusal}"),
+            None => assert_eq!(Story::formed(world, 2).reads(0, lock, x), 2, "a saved write is lost"),
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod conditions;
+mod cuts;
 mod detours;
 mod discards;
 mod disks;

@@ -14,7 +14,9 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::conditions::*;
+use crate::cuts::*;
 use crate::discards::*;
+use crate::disks::*;
 use crate::failures::*;
 use crate::handovers::*;
 use crate::held_back::*;
@@ -42,6 +44,17 @@ catches! {
     held_back_read: HeldBackBytesRead by a_reader_waits_for_the_unlock_but_not_for_a_neighbour,
     held_back_on_a_seat: SeatHidesHeldBackBytes by the_word_of_them_passes_through_a_seat,
     held_back_by_the_dead: HeldBackBytesDieUnpublished by a_reader_finds_what_was_saved_just_before_its_holder_died,
+    uncut_cycle: SectionNeverCut by a_holder_may_wait_in_any_way_for_one_that_needs_its_change saying "waited in vain",
+    hasty_cut: CutAtOnce by a_death_discards_a_change_that_another_waits_for saying "the job has stopped",
+    needless_cut: PlainBytesCutSection by a_long_wait_for_other_bytes_cuts_nothing saying "the job has stopped",
+    unlogged_cut: CutPublishedUnlogged by nobody_goes_on_from_a_cut_that_the_registry_has_not_logged saying "went on",
+    stale_cut: CutBytesFreedUnpublished by nobody_goes_on_before_the_change_is_in_its_page saying "went on",
+    deaf_holder: HolderNotToldOfCut by the_holder_sees_later_changes_and_its_unlock_undoes_none saying "its own change",
+    short_cut: AnyUnlockEndsCut by a_cut_lasts_until_all_that_was_published_is_saved saying "waited in vain until the job stops",
+    long_cut: UnlockReturnsWhileCut by a_machine_may_die_as_soon_as_the_unlock_has_returned saying "the job has stopped",
+    dropped_cut: CutNotAskedAgain by a_cut_outlasts_the_registrys_machine saying "waited in vain",
+    resumed_cut: CutSectionResumed by data_with_a_cut_section_opens_only_for_repair saying "was resumed",
+    copied_folder: CopiedFolderTrusted by a_folder_from_just_before_a_kill_is_not_trusted_alone,
     early_stamp: StampedBeforeOverwritten by a_kill_at_any_moment_of_the_store_leaves_the_saved_write_or_the_store saying "wrong byte",
     unstamped_store: OverwriteUnstamped by a_store_of_the_value_from_before_the_section_counts saying "wrong byte",
     torn_word: TornWord by an_inner_unlock_saves_what_it_stored_to_and_no_neighbour_in_the_word,

@@ -163,6 +163,10 @@ impl Story {
         self.world.is_idle(WorkerId(errand.0))
     }
 
+    pub fn has_no_result<T>(&self, errand: &Errand<T>) -> bool {
+        errand.1.take().is_none()
+    }
+
     pub fn finishes<T>(&mut self, Errand(worker, result): Errand<T>) -> T {
         self.until(&format!("worker {worker} is done"), |world| world.is_idle(WorkerId(worker)));
         result.take().expect("it is done")

@@ -5,7 +5,7 @@
 static struct {
     pthread_mutex_t a, b;
     long of_a, of_b;
-    _Alignas(4096) long posted;
+    _Alignas(4096) sem_t posted;
 } *shared;
 
 static void *idle(void *unused) {
@@ -16,20 +16,21 @@ static void *idle(void *unused) {
 int main(int argc, char **argv) {
     shared = lockclock_region("shared", sizeof *shared);
     if (!IS_CONTROL) feenableexcept(FE_DIVBYZERO);
+    if (lockclock_rank() == 0) sem_init(&shared->posted, 1, 0);
     spawn(idle, 0);
     lockclock_barrier();
     if (lockclock_rank() == 0) {
         await("locked");
         LOCK(&shared->a);
         shared->of_a++;
-        __atomic_store_n(&shared->posted, 1, __ATOMIC_SEQ_CST);
+        sem_post(&shared->posted);
         LOCK(&shared->b);
         UNLOCK(&shared->b);
         UNLOCK(&shared->a);
     } else {
         LOCK(&shared->b);
         cue("locked");
-        while (!__atomic_load_n(&shared->posted, __ATOMIC_SEQ_CST)) usleep(1000);
+        sem_wait(&shared->posted);
         shared->of_b++;
         UNLOCK(&shared->b);
     }

@@ -25,6 +25,8 @@ use std::io;
 pub trait Folder {
     /// Every file's number and length, in order of number.
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>>;
+    /// A number that a file keeps for as long as it exists, and that no copy of it has.
+    fn birth(&mut self, file: u64) -> io::Result<u128>;
     /// Fills `bytes` from a file.
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     /// Makes a new file, durably. After a crash it is whole or absent.
@@ -98,10 +100,13 @@ impl<F: Folder> Log<F> {
 
     fn load(&mut self) -> Result<Image, Corruption> {
         let note = |segment, record: &Record, size| self.contents.add(segment, record, size);
-        let Some((image, end, tail)) = Reader(&mut self.folder).load(note)? else {
+        let Some((mut image, end, tail)) = Reader(&mut self.folder).load(note)? else {
             return Ok(Image::default());
         };
         (self.end, self.tail) = (end, Some(tail));
+        if let Some((segment, birth)) = image.born {
+            image.is_copied = self.folder.birth(segment)? != birth;
+        }
         Ok(image)
     }
 
@@ -112,9 +117,12 @@ impl<F: Folder> Log<F> {
                 self.commit(&mut frame)?;
                 self.begin_checkpoint(record)?;
             } else {
-                let before = frame.len();
-                frame = record.encode(frame);
-                self.contents.add(self.end.segment, record, frame.len() - before);
+                frame = self.add(record, frame);
+            }
+            // A copy counts as the folder itself once a run has begun with it.
+            if matches!(record, Record::Entered(_) | Record::Head(..)) {
+                let born = Record::Born(self.end.segment, self.folder.birth(self.end.segment)?);
+                frame = self.add(&born, frame);
             }
             if matches!(record, Record::Blank(_) | Record::Complete) {
                 self.commit(&mut frame)?;
@@ -123,6 +131,12 @@ impl<F: Folder> Log<F> {
         }
         self.commit(&mut frame)?;
         Ok(self.contents.gauge.read())
+    }
+
+    fn add(&mut self, record: &Record, frame: Vec<u8>) -> Vec<u8> {
+        let (before, frame) = (frame.len(), record.encode(frame));
+        self.contents.add(self.end.segment, record, frame.len() - before);
+        frame
     }
 
     /// Writes and syncs the records in `frame`, which has room for a header before them, and empties it.

@@ -8,6 +8,10 @@ type Files = BTreeMap<u64, Vec<u8>>;
 
 /// A disk that never fails.
 impl Folder for Files {
+    fn birth(&mut self, _: u64) -> io::Result<u128> {
+        Ok(0)
+    }
+
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
         Ok(self.iter().map(|(&file, bytes)| (file, bytes.len() as u64)).collect())
     }

@@ -1,5 +1,6 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
+use super::cuts::Flux;
 use crate::barrier::Wishes;
 use crate::context::{Context, TICK};
 use crate::lock::Waiter;
@@ -120,6 +121,9 @@ pub(crate) struct Client {
     pub is_promised: bool,
     /// One of its open sections is saved in part. If it leaves in good order a job that does not outlive it, it has barred that lock.
     pub has_cut_section: bool,
+    pub flux: Flux,
+    /// The bytes of its open sections that the node has [published](super::cuts) since its last answer.
+    pub published: Changes,
     /// The ticks for which it has waited for a lock or a signal, once a worker has died.
     pub slept: u32,
     /// The bytes of its own stack in the release that is being saved.

@@ -3,16 +3,22 @@
 //! Why it is safe. The hand-over waits until every node has noted the bytes, and a node names their pages in its next answer
 //! to each of its workers. So whoever learns of the hand-over asks before it uses them. Their worker takes them off the list
 //! only once they are saved and published. Its end takes them off too, and that is made known only after a round, which
-//! publishes whatever it had saved.
+//! publishes whatever it had saved. Or else their node has [cut](super::cuts) their section, and published them itself.
 
-use crate::context::Context;
-use crate::types::byte_set::HeldBytes;
+use crate::context::{Context, TICK};
+use crate::types::byte_set::{ByteSet, HeldBytes};
 use crate::types::call::Handed;
 use crate::wire::{HoldingBack, Message};
 use crate::{NodeId, WorkerId};
-use lockclock_memory::{Address, Page, Stamp};
-use std::collections::BTreeMap;
+use lockclock_memory::{Address, Changes, Page, Stamp};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
+
+/// For how long a node's workers wait for an atomic's change or an initialiser, before its section is cut. It decides no answer. A
+/// shorter time would resolve a cycle of waits sooner, and let the death of a holder that is merely slow end the job more often.
+const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENT_TICKS: u32 = (PATIENCE.as_micros() / TICK.as_micros()) as u32;
 
 type Bytes = BTreeMap<Page, HeldBytes>;
 
@@ -25,6 +31,15 @@ struct Own {
 }
 
 impl Own {
+    /// These pages as the nodes are told of them.
+    fn told(&self, mut pages: Vec<(Page, HeldBytes)>) -> Vec<(Page, HeldBytes)> {
+        for (_, held) in pages.iter_mut().filter(|(page, _)| !HeldBytes::are_values_told(&self.bytes, *page))
+        {
+            held.written = None;
+        }
+        pages
+    }
+
     fn await_notes(&mut self, from: impl IntoIterator<Item = NodeId>) {
         self.unheard.extend(from);
     }
@@ -37,9 +52,17 @@ impl Own {
     }
 }
 
+/// A worker that holds bytes of atomics or initialisers back.
+struct Changer {
+    node: NodeId,
+    /// For how many ticks any worker here has waited for those.
+    waited: u32,
+}
+
 #[derive(Default)]
 pub(super) struct HeldBack {
     known: BTreeMap<WorkerId, Bytes>,
+    changers: BTreeMap<WorkerId, Changer>,
     own: BTreeMap<WorkerId, Own>,
 }
 
@@ -52,7 +75,70 @@ impl HeldBack {
         // Whoever hears of these bytes and stores over them must stamp that later.
         cx.time =
             pages.iter().flat_map(|(_, held)| &held.written).fold(cx.time, |time, it| time.max(it.latest()));
-        cx.broadcast(&Message::HeldBack(worker, HoldingBack::Changed(pages)));
+        cx.broadcast(&Message::HeldBack(worker, HoldingBack::Changed(own.told(pages))));
+    }
+
+    /// Whether one of this node's workers holds bytes of atomics or initialisers back.
+    pub fn has_atomics(&self, worker: WorkerId) -> bool {
+        self.own.get(&worker).is_some_and(|own| has_atomics(&own.bytes))
+    }
+
+    /// Whether a release of that worker's has any byte that it holds back.
+    pub fn has_any_of(&self, worker: WorkerId, changes: &Changes) -> bool {
+        let mut pages = self.own.get(&worker).into_iter().flat_map(|own| &own.bytes);
+        pages.any(|(&page, held)| {
+            changes.get(page).is_some_and(|it| !ByteSet::of(it).among(&held.set).is_empty())
+        })
+    }
+
+    /// All that it holds back, as far as it has told the values.
+    pub fn values(&self, worker: WorkerId) -> Changes {
+        let values = |(&page, held): (&Page, &HeldBytes)| {
+            let mut diff = held.written.clone()?;
+            held.set.confine(&mut diff);
+            Some((page, diff))
+        };
+        self.own.get(&worker).into_iter().flat_map(|own| &own.bytes).filter_map(values).collect()
+    }
+
+    /// Takes these bytes of its off the list, unless it has written them again.
+    pub fn let_go(&mut self, worker: WorkerId, published: &Changes, cx: &mut Context) {
+        let left = |(page, diff)| {
+            let HeldBytes { set, written, atomic } = self.own.get(&worker)?.bytes.get(&page)?.clone();
+            let mut written = written?;
+            written.drop_covered(diff);
+            let set = set.among(&ByteSet::of(&written));
+            Some((page, HeldBytes { atomic: atomic.among(&set), set, written: Some(written) }))
+        };
+        self.announce(worker, published.iter().filter_map(left).collect(), cx);
+    }
+
+    pub fn knows_of_atomics(&self) -> bool {
+        !self.changers.is_empty()
+    }
+
+    /// The others than `worker` whose atomics or initialisers have written any of these bytes, which lie within a page.
+    pub fn changers(&self, worker: WorkerId, range: &Range<Address>) -> impl Iterator<Item = WorkerId> {
+        self.changers.keys().copied().filter(move |holder| {
+            let held = self.known[holder].get(&range.start.page());
+            planted::bug!(PlainBytesCutSection => return held.is_some_and(|it| it.set.meets(offsets(range))));
+            *holder != worker && held.is_some_and(|held| held.atomic.meets(offsets(range)))
+        })
+    }
+
+    /// Workers here have waited for those of these holders for another tick. The request is repeated, since an epoch may drop it.
+    pub fn count_waits(&mut self, holders: BTreeSet<WorkerId>, cx: &mut Context) {
+        for (&holder, changer) in self.changers.iter_mut().filter(|(holder, _)| holders.contains(holder)) {
+            changer.waited += 1;
+            planted::bug!(CutAtOnce => changer.waited = PATIENT_TICKS);
+            if changer.waited == PATIENT_TICKS {
+                changer.waited = 0;
+                planted::bug!(SectionNeverCut => continue);
+                if cx.view.has(changer.node) {
+                    cx.send(changer.node, Message::HeldBack(holder, HoldingBack::Wanted));
+                }
+            }
+        }
     }
 
     pub fn is_announced(&self, worker: WorkerId) -> bool {
@@ -63,7 +149,10 @@ impl HeldBack {
     pub fn enter(&mut self, cx: &mut Context) {
         for (&worker, own) in &mut self.own {
             own.unheard = cx.view.nodes().collect();
-            cx.broadcast(&Message::HeldBack(worker, HoldingBack::All(Vec::from_iter(own.bytes.clone()))));
+            cx.broadcast(&Message::HeldBack(
+                worker,
+                HoldingBack::All(own.told(Vec::from_iter(own.bytes.clone()))),
+            ));
         }
     }
 
@@ -86,6 +175,8 @@ impl HeldBack {
                 self.own.retain(|_, own| !(own.bytes.is_empty() && own.unheard.is_empty()));
                 return Vec::new();
             }
+            // Those bytes have been saved meanwhile.
+            HoldingBack::Wanted => return Vec::new(),
         };
         cx.send(from, Message::HeldBack(worker, HoldingBack::Noted));
         if has_retired {
@@ -93,6 +184,11 @@ impl HeldBack {
         }
         let news = pages.iter().filter(|(_, held)| !held.set.is_empty()).map(|&(page, _)| page).collect();
         apply(self.known.entry(worker).or_default(), pages);
+        if has_atomics(&self.known[&worker]) {
+            self.changers.entry(worker).or_insert(Changer { node: from, waited: 0 });
+        } else {
+            self.changers.remove(&worker);
+        }
         self.known.retain(|_, bytes| !bytes.is_empty());
         news
     }
@@ -100,6 +196,7 @@ impl HeldBack {
     /// A worker has left or died. Tells whether it had held anything back.
     pub fn forget(&mut self, worker: WorkerId) -> bool {
         self.own.remove(&worker);
+        self.changers.remove(&worker);
         self.known.remove(&worker).is_some()
     }
 
@@ -135,9 +232,16 @@ impl HeldBack {
     /// Whether `worker` may use these bytes, which lie within a page, and have been overwritten at the time `since`.
     pub fn allows(&self, worker: WorkerId, range: &Range<Address>, since: Stamp) -> bool {
         planted::bug!(HeldBackBytesRead => return true);
-        let offsets = range.start.offset()..range.start.offset() + (range.end.0 - range.start.0) as usize;
-        !self.from(worker, range.start.page()).any(|held| held.meets(offsets.clone(), since))
+        !self.from(worker, range.start.page()).any(|held| held.meets(offsets(range), since))
     }
+}
+
+fn offsets(range: &Range<Address>) -> Range<usize> {
+    range.start.offset()..range.start.offset() + (range.end.0 - range.start.0) as usize
+}
+
+fn has_atomics(bytes: &Bytes) -> bool {
+    bytes.values().any(|held| !held.atomic.is_empty())
 }
 
 fn apply(all: &mut Bytes, changes: Vec<(Page, HeldBytes)>) {

@@ -200,6 +200,7 @@ impl Agent {
             Fact::Left(worker, value) => {
                 self.clients.retire(worker, Some(value));
                 self.end_hold(worker, cx);
+                self.cuts.forget(worker);
                 self.forget_departed(cx);
                 if self.held_back.forget(worker) {
                     self.advance_all(cx);
@@ -210,6 +211,7 @@ impl Agent {
                 self.clients.retire(death.worker, None);
                 self.end_hold(death.worker, cx);
                 self.held_back.forget(death.worker);
+                self.cuts.forget(death.worker);
                 self.has_orphans = true;
                 self.forget_departed(cx);
                 self.clients.waiters().for_each(|waiter| waiter.handle_death());
@@ -224,6 +226,7 @@ impl Agent {
                 cx.log_writer.iter_mut().for_each(|it| it.scratch.insert(region.clone()))
             }
             Fact::SavedPrivately => self.has_private_saves = true,
+            Fact::Cut(worker, _, is_cut) => self.handle_cut(worker, is_cut, cx),
             Fact::Orphan => self.has_orphans = true,
             Fact::UnmarkedScratch(pages) => self.pages.unmark(pages, cx),
             Fact::MarkedScratch(pages) => self.pages.scratch.handle_fact(pages),

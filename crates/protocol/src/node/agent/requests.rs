@@ -2,6 +2,7 @@
 
 use super::Agent;
 use super::client::{Publication, Sequel, Task};
+use super::cuts::Flux;
 use crate::barrier::Wishes;
 use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
@@ -128,6 +129,7 @@ impl Agent {
                     Question::Leave { .. } => {
                         // Once it is known to have left, no signal may go to a thread of its that still waits.
                         client.waiter.dequeue_all(worker, cx);
+                        client.flux = Flux::Ending;
                         (None, Task::publish(Occasion::Other, used, Sequel::Ask(question)))
                     }
                     _ => (oldest, Task::Question(question)),
@@ -154,8 +156,9 @@ impl Agent {
                 client.oldest = oldest;
                 self.await_team(worker, cx);
             }
-            Request::HoldBack(pages) => {
+            Request::HoldBack { pages, is_change } => {
                 client.task = Task::HoldingBack;
+                client.flux = if is_change { Flux::Changing } else { Flux::None };
                 self.held_back.announce(worker, pages, cx);
             }
             Request::Handed(word) => {

@@ -115,6 +115,7 @@ impl Context {
             return self.tell_coordinator(ToCoordinator::Heard);
         };
         progress.into_iter().for_each(|(node, progress)| log_writer.write(Record::Observed(node, progress)));
+        log_writer.write(Record::Ended);
         log_writer.then(AfterSync::Send(coordinator, Message::Coordinator(ToCoordinator::Heard)));
     }
 
