@@ -9,7 +9,7 @@ from pathlib import Path
 DETACH, SYSCALL, SEIZE, INTERRUPT, MARK_CALLS, ALL_CHILDREN = 17, 24, 0x4206, 0x4207, 1, 0x40000000
 AT_CALL = signal.SIGTRAP | 0x80
 # For each call's number, the argument that has the name which it takes away or changes.
-UNLINKS, RENAMES, CHMODS = {87: 0, 263: 1}, {82: 0, 264: 1, 316: 1}, {90: 0, 268: 1}
+UNLINKS, RENAMES, CHMODS, MKDIRS = {87: 0, 263: 1}, {82: 0, 264: 1, 316: 1}, {90: 0, 268: 1}, {83: 0, 258: 1}
 
 
 def trace(request: int, thread: int, data: int = 0) -> bool:

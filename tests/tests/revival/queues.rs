@@ -103,6 +103,37 @@ fn a_machine_dies_when_the_rival_has_the_first() {
     interrupt(|_, count| count > 0);
 }
 
+#[test]
+fn the_job_stops_if_a_machine_freezes_while_it_completes_them() {
+    // The machine may have finished by the time that it stands still.
+    let is_caught = || {
+        let play = start(PLAIN);
+        let victim = warden(&await_restart_status(&play.sandbox, |_| true), 0);
+        let has_flag = |folder: PathBuf| entries(&folder).iter().any(|it| is_flag_of(it, victim));
+        let has_flag = || play.sandbox.path(".").ancestors().any(|it| has_flag(it.into()));
+        play.kill_a_node();
+        while !has_flag() && !play.job.stderr().contains("restart 1:") {}
+        signal(victim, Signal::STOP);
+        eventually("the warden to stop", || has_only_stopped_threads(victim).then_some(()));
+        let is_caught = has_flag();
+        if is_caught {
+            await_words(&play.job, "has fallen silent as it put files back");
+        }
+        signal(victim, Signal::CONT);
+        is_caught.then(|| assert_eq!(play.job.finish().status.code(), Some(70)))
+    };
+    eventually("a machine that is caught in the act", is_caught);
+}
+
+/// A flag ends with its warden's process id, in groups of seven bits.
+fn is_flag_of(path: &Path, warden: u32) -> bool {
+    let groups = (u32::BITS - warden.leading_zeros()).div_ceil(7);
+    let id = Vec::from_iter(
+        (0..groups).map(|it| (warden >> (7 * it)) as u8 & 0x7f | u8::from(it + 1 < groups) << 7),
+    );
+    path.to_string_lossy().ends_with("-restores") && fs::read(path).is_ok_and(|it| it.ends_with(&id))
+}
+
 fn stage_with_one_task() -> Sandbox {
     let sandbox = stage_of("tests/programs/task_queue.c");
     sandbox.shell("mkdir -p queue/todo; touch queue/todo/0").finish().success();

@@ -1,0 +1,1 @@
+../../../harness/late_mkdir.c
