@@ -7,10 +7,13 @@
 | A silent machine's call | Fence | Otherwise |
 |---|---|---|
 | A write, a cut, or a change of a file's mode or time | The file is replaced by a copy | The job stops before any change |
-| A call that makes a name, or changes a mode or a time, by name or by descriptor | It goes by way of the bin, which going back removes | |
+| A call that makes a name, or changes a mode or a time, by name or by descriptor | It goes by way of the bin, which going back removes | With no bin, or on NFS, SMB or FUSE, one whose end the log lacks stops the job |
 | A removal or a rename | The same, and its [receipt](2581-a-receipt-for-each-taking.md) is closed | On a file server, one that has been begun stops the job |
 
 The receipt matters on a file server even for new names. A client that is cut off finds the bin in its cache, and sends the rename when the network heals. It cannot make the receipt from its cache.
+
+A creation there has the same flaw, and cannot have a receipt for free. At first that was left as a known bug, since a stop strikes a job that does little but make files. It now stops: the call's beginning goes with the records that it needs anyway,
+and its end with the next write, so a job that writes what it makes is in doubt only for a moment.
 
 | Option | Why it lost |
 |---|---|

@@ -99,6 +99,10 @@ pub enum FromWorker {
     },
     /// It is about to make this name, or to change its mode or times. Answered by [`ToWorker::Way`].
     AskWay(Name),
+    /// Not answered: the change that it announces next has no way that going back can close. The number is as an [`Self::Attempt`]'s.
+    Unfenced(u64),
+    /// Not answered: that call is over.
+    Returned(u64),
     /// Not answered: that call has been made, and stands.
     Kept(u64),
     /// Or else it has been refused, and has changed nothing. Answered by a lease.
@@ -211,8 +215,9 @@ pub enum ToWorker {
     Flush(Duration),
     /// The call has been made, and has failed with this error, if any.
     Took(Option<i32>),
-    /// Until the next checkpoint, names on that file system are to begin with this way to the root, which going back closes.
-    Way(Option<OsString>),
+    /// Until the next checkpoint, names on that file system are to begin with this way to the root, which going back removes. It says whether
+    /// that is sure to keep a late call out.
+    Way(Option<(OsString, bool)>),
     /// The name is taken. The call must not be made, since it might find that free by then, of which the log has nothing.
     Taken,
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.

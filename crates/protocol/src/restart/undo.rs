@@ -435,6 +435,10 @@ pub enum Record {
     HandedBack,
     /// Calls by name may go through this directory, of the warden with this [boot](super::Peer::boot).
     Bin(OsString, u64),
+    /// A call by name is about to be made that nothing fences, on the machine of the warden with this boot.
+    Unfenced(Attempt, u64),
+    /// It is over.
+    Returned(Attempt),
     /// A warden is about to log something in this interval.
     Warden(Process),
     /// This is the log of an [earlier](Self::Earlier) checkpoint, from before this signal.
@@ -480,6 +484,8 @@ impl Record {
             | Self::HandedBack
             | Self::Bin(..)
             | Self::Warden(_)
+            | Self::Unfenced(..)
+            | Self::Returned(_)
             | Self::Spared(_)
             | Self::Remade(..)
             | Self::Drawn(_) => None,

@@ -67,21 +67,30 @@ fn make(
         }
     };
     let calling = term.warden.calls.read().expect("a panic aborts");
-    await_lease(term)?;
-    let outcome =
-        if call.receipt.is_some() { call.make_with_receipt() } else { Some(call.make(call.way.as_ref())) };
-    if let Some(outcome) = outcome.filter(|&it| takings::stands(it) || !call.has_lost_way(it)) {
-        note(&outcome);
-        return Ok(outcome);
+    if call.way.is_some() {
+        await_lease(term)?;
+        let outcome = if call.receipt.is_some() {
+            call.make_with_receipt()
+        } else {
+            Some(call.make(call.way.as_ref()))
+        };
+        if let Some(outcome) = outcome.filter(|&it| takings::stands(it) || !call.has_lost_way(it)) {
+            note(&outcome);
+            return Ok(outcome);
+        }
+        // The log must not rely on a receipt that is not made.
+        let bare = taking.map(|it| Record::Taking(attempt, Taking { receipt: None, ..*it }.into()));
+        record(term, |_| bare.into_iter().chain([Record::Unfenced(attempt, term.me().boot)]).collect())?;
     }
-    // The log must not rely on a receipt that is not made.
-    let bare = taking.map(|it| Record::Taking(attempt, Taking { receipt: None, ..*it }.into()));
-    record(term, |_| bare.into_iter().collect())?;
     await_lease(term)?;
     let outcome = call.make(None);
     note(&outcome);
     drop(calling);
-    Ok(outcome)
+    record(term, |recorder| {
+        recorder.note_returned(attempt);
+        Vec::new()
+    })
+    .map(|_| outcome)
 }
 
 /// Logs that an attempt has changed nothing, and tells whether the recorder is then settled.

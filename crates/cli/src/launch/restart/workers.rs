@@ -195,6 +195,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 grant()?;
                 settle(is_settled)?;
             }
+            FromWorker::Unfenced(number) => recorder
+                .lock()
+                .expect("a panic aborts")
+                .note_unfenced(term.me().boot, Attempt { connection, number }),
+            FromWorker::Returned(number) => {
+                recorder.lock().expect("a panic aborts").note_returned(Attempt { connection, number });
+                settle_looks()?
+            }
             FromWorker::AskWay(name) => {
                 warden::send(socket, &encode(&attempts::way_to(term, pid, &name)?)).map_err(|_| Over)?
             }

@@ -1,7 +1,9 @@
 //! Calls that make a name, or change a mode or a time, go there by way of a bin of the warden's. Going back removes the bins, so a machine
 //! that was frozen as it entered such a call, and wakes when the job has gone on without it, finds no way to the name.
+//!
+//! Where there is no bin, or a file server's client may have that in its cache, the log says for how long the call is under way.
 
-use super::line::{hold_lease, query};
+use super::line::{hold_lease, notify, query};
 use crate::base::context::ProcessWide;
 use crate::base::system_call::{SystemCall, borrow};
 use libc::*;
@@ -13,18 +15,45 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-/// A name for the root. Dropping a copy frees nothing, so that needs no care.
-pub(super) type Way = Arc<[u8]>;
+/// A name for the root, and whether it is sure to keep a late call out. Dropping a copy frees nothing, so that needs no care.
+type Way = (Arc<[u8]>, bool);
 
 /// What the warden has answered for each device since the checkpoint.
 static WAYS: ProcessWide<BTreeMap<u64, Option<Way>>> = ProcessWide::new(BTreeMap::new());
+
+/// How one call is to be made. Dropping this says that it is over.
+#[derive(Default)]
+pub(super) struct Detour {
+    way: Option<Arc<[u8]>>,
+    /// Its number, if nothing fences it.
+    unfenced: Option<u64>,
+}
+
+impl Detour {
+    /// To be called before the change is announced. `number` gives one that no other call has.
+    pub(super) fn of(change: &Change, number: impl FnOnce() -> u64) -> Self {
+        let Some(way) = way_for(change) else { return Self::default() };
+        let unfenced = way.as_ref().is_none_or(|it| !it.1).then(number);
+        unfenced.into_iter().for_each(|number| notify(&FromWorker::Unfenced(number)));
+        Self { way: way.map(|it| it.0), unfenced }
+    }
+}
+
+impl Drop for Detour {
+    fn drop(&mut self) {
+        if let Some(number) = self.unfenced {
+            runtime::privately(|| notify(&FromWorker::Returned(number)));
+            super::looks::note_unlogged();
+        }
+    }
+}
 
 pub(super) fn before_checkpoint() {
     WAYS.with(BTreeMap::clear);
 }
 
-/// The way to the root that a change is to take, if it needs one and can have it.
-pub(super) fn way_for(change: &Change) -> Option<Way> {
+/// Nothing, if a change needs no way to the root. Otherwise that way, if it can have one.
+fn way_for(change: &Change) -> Option<Option<Way>> {
     use Change::{Creation, Directory, Link, Mode, Move, Removal};
     let (Creation(name) | Directory(name) | Mode(name) | Removal(name) | Link(_, name) | Move(name, _)) =
         change
@@ -40,12 +69,12 @@ pub(super) fn way_for(change: &Change) -> Option<Way> {
             Ok(it) => it.st_dev,
             Err(_) => statat(start, path.parent()?.join("."), AtFlags::empty()).ok()?.st_dev,
         };
-    WAYS.with(|all| all.get(&device).cloned()).unwrap_or_else(|| {
+    WAYS.with(|all| all.get(&device).cloned()).or_else(|| {
         let ToWorker::Way(way) = query(&FromWorker::AskWay(name.clone())) else {
             unreachable!("there is no other answer")
         };
-        let way = way.map(|it| it.into_encoded_bytes().into());
-        WAYS.with(|all| all.entry(device).or_insert(way).clone())
+        let way = way.map(|(way, is_fence)| (way.into_encoded_bytes().into(), is_fence));
+        Some(WAYS.with(|all| all.entry(device).or_insert(way).clone()))
     })
 }
 
@@ -92,13 +121,13 @@ fn make_by(call: SystemCall, way: &[u8]) -> Option<Result<usize, Errno>> {
     Some(unsafe { call.with(index, name.as_ptr().expose_provenance()) }.make_raw())
 }
 
-/// Makes a call by this `way`, if it has one. If that may be why it fails, it is made `as_it_is`, which alone can give its error.
+/// Makes a call by its way, if it has one. If that may be why it fails, it is made `as_it_is`, which alone can give its error.
 pub(super) fn make(
     call: SystemCall,
-    way: Option<&Way>,
+    detour: &Detour,
     as_it_is: impl FnOnce(SystemCall) -> Result<usize, Errno>,
 ) -> Result<usize, Errno> {
-    match way.and_then(|way| runtime::privately(|| make_by(call, way))) {
+    match detour.way.as_ref().and_then(|way| runtime::privately(|| make_by(call, way))) {
         Some(Err(
             Errno::NOENT | Errno::NAMETOOLONG | Errno::LOOP | Errno::ACCESS | Errno::NOTDIR | Errno::STALE,
         )) => {

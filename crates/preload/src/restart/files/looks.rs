@@ -249,7 +249,7 @@ pub(super) fn note_wait(call: SystemCall, result: Result<usize, Errno>) {
     }
 }
 
-/// To be called when the warden has heard of a reading.
+/// To be called when the warden has heard of something that it logs only later.
 pub(super) fn note_unlogged() {
     HAS_UNLOGGED.set(true);
 }

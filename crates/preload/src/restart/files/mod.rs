@@ -168,14 +168,16 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         let read = || is_programs.then(|| reading(call)).flatten();
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
-        let (mut attempt, mut marked, mut write, mut way) = (None, None, None, None);
+        let (mut attempt, mut marked, mut write, mut detour) = (None, None, None, Default::default());
         let announce = |change: Change| {
             if let Change::Read(name) = &change {
                 inputs::before_opening(name);
                 looks::note_unlogged();
             }
             let flags = change.is_contestable().then(|| claims::flags_for_warden(call, &change)).flatten();
-            way = flags.is_none().then(|| detours::way_for(&change)).flatten();
+            if flags.is_none() {
+                detour = detours::Detour::of(&change, || ATTEMPTS.fetch_add(1, Relaxed));
+            }
             match change.is_contestable() {
                 true => {
                     marked = claims::marked(call, &change);
@@ -195,12 +197,15 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             Some(Verdict::IsHidden) => return Err(Errno::NOENT),
             Some(Verdict::MayBeMade | Verdict::IsToBeFlushed) => marked = None,
             Some(Verdict::IsToBeMarked) => {}
-            Some(Verdict::HasEnded(result)) => return result,
+            Some(Verdict::HasEnded(result)) => {
+                looks::note_unlogged();
+                return result;
+            }
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let mut result = make_in_two_steps(call, way.as_ref())
-            .unwrap_or_else(|| detours::make(call, way.as_ref(), make_plainly));
+        let mut result =
+            make_in_two_steps(call, &detour).unwrap_or_else(|| detours::make(call, &detour, make_plainly));
         if let Some(write) = write {
             result = runtime::privately(|| write.conclude(result));
         }
@@ -244,7 +249,7 @@ fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
 
 /// Makes a call that cuts a file which it finds by name. Finding it can wait for long, as for a file server, and the
 /// kernel would take that up again after a freeze. So the lease is checked once more when the file is open.
-fn make_in_two_steps(call: SystemCall, way: Option<&detours::Way>) -> Emulated {
+fn make_in_two_steps(call: SystemCall, detour: &detours::Detour) -> Emulated {
     let [first, second, third, fourth, ..] = call.arguments;
     let (directory, path, flags, mode, length) = match call.number {
         SYS_open => (AT_FDCWD as usize, first, second as c_int, third, 0),
@@ -264,7 +269,7 @@ fn make_in_two_steps(call: SystemCall, way: Option<&detours::Way>) -> Emulated {
     }
     // SAFETY: the path is the program's own, and the other arguments are numbers.
     let open = unsafe { SystemCall::new(SYS_openat, [directory, path, (flags & !O_TRUNC) as usize, mode]) };
-    Some(detours::make(open, way, SystemCall::make_raw).and_then(|number| {
+    Some(detours::make(open, detour, SystemCall::make_raw).and_then(|number| {
         // SAFETY: it has just been opened, and nothing else knows of it.
         let file = unsafe { OwnedFd::from_raw_fd(number as RawFd) };
         hold_lease();

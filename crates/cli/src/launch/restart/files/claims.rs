@@ -56,7 +56,7 @@ pub fn lost_to_others(log: &UndoLog, me: Peer, members: &[Peer]) -> Vec<Attempt>
     unmade.map(|it| it.0).chain(made_by_others(log, me, members)).collect()
 }
 
-/// Fails if it cannot be told who has taken one of a duty's names away, or if a silent machine may yet do so.
+/// Fails if it cannot be told who has taken one of a duty's names away, or if a silent machine may yet make a call that nothing fences.
 pub fn check(duty: &Duty, log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(), String> {
     let (wardens, paths) = (Wardens::of(log, me, members), BTreeSet::from_iter(duty.paths()));
     let own = undecided(log).into_values().filter(|it| paths.contains(it.place.path()));
@@ -67,17 +67,22 @@ pub fn check(duty: &Duty, log: &UndoLog, me: Peer, members: &[Peer]) -> Result<(
             taking.place.path().display()
         ));
     }
-    for record in log.outstanding() {
-        if let Record::Bin(bin, boot) = record
-            && wardens.is_silent(|it| it.boot == *boot)
-            && !is_local(bin.as_ref())
-            && takings::has_begun(bin.as_ref())
-        {
-            return Err(format!(
-                "a machine has fallen silent as the job was removing or renaming a file, and may yet make that call; the files are left \
-                 as they are. If that machine is down, set {TRUST_VARIABLE}=1"
-            ));
+    let returned =
+        log.outstanding().filter_map(|it| if let Record::Returned(call) = it { Some(call) } else { None });
+    let (returned, is_silent) =
+        (BTreeSet::from_iter(returned), |boot| wardens.is_silent(|it| it.boot == boot));
+    let may_come_late = |record: &Record| match record {
+        Record::Unfenced(call, boot) => !returned.contains(call) && is_silent(*boot),
+        Record::Bin(bin, boot) => {
+            is_silent(*boot) && !is_local(bin.as_ref()) && takings::has_begun(bin.as_ref())
         }
+        _ => false,
+    };
+    if log.outstanding().any(may_come_late) {
+        return Err(format!(
+            "a machine has fallen silent as the job was making, changing or removing a name, and may yet make that call; the files are \
+             left as they are. If that machine is down, set {TRUST_VARIABLE}=1"
+        ));
     }
     Ok(())
 }

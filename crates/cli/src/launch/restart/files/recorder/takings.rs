@@ -1,7 +1,7 @@
 //! The records by which going back knows [who has taken a name away](super::super::claims), and the ways of calls by name.
 
 use super::Recorder;
-use crate::launch::restart::files::names::{is_local, is_posix, resolve};
+use crate::launch::restart::files::names::{is_local, is_posix, resolve, takes_late_writes};
 use crate::launch::restart::files::sight;
 use crate::launch::restart::files::takings::Call;
 use lockclock_protocol::restart::{Attempt, Record, Taking};
@@ -11,10 +11,21 @@ use std::fs;
 
 impl Recorder {
     /// The [way](lockclock_sys::warden::ToWorker::Way) for a name, under this warden. A new bin is logged with the change that follows.
-    pub fn way_to(&mut self, warden: u64, pid: u32, name: &Name) -> Option<OsString> {
+    pub fn way_to(&mut self, warden: u64, pid: u32, name: &Name) -> Option<(OsString, bool)> {
         let path =
             resolve(pid, name).filter(|it| !self.has_given_up && !lockclock_sys::warden::is_systems(it))?;
-        Some(self.stashes.bin(&path, warden, &mut self.records)?.way())
+        Some((self.stashes.bin(&path, warden, &mut self.records)?.way(), !takes_late_writes(&path)))
+    }
+
+    /// Notes a call that nothing fences. That is logged with its other records.
+    pub fn note_unfenced(&mut self, warden: u64, call: Attempt) {
+        self.records.extend((!self.has_given_up).then_some(Record::Unfenced(call, warden)));
+    }
+
+    pub fn note_returned(&mut self, call: Attempt) {
+        if !self.has_given_up {
+            self.send_soon(Record::Returned(call));
+        }
     }
 
     /// For an attempt that has been prepared, if it is to rename or remove something: adds to its `records`, and gives the call
@@ -59,6 +70,7 @@ impl Recorder {
                 flags,
             })
         });
+        records.extend(call.iter().filter(|it| it.way.is_none()).map(|_| Record::Unfenced(attempt, warden)));
         if let Some((place, pending)) = place.zip(self.pending.get_mut(&attempt)) {
             let receipt = call.as_ref().and_then(|it| Some(it.receipt.clone()?.into()));
             pending.is_marked = true;
