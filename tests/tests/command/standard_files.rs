@@ -65,16 +65,14 @@ fn or_rewinds_to_what_the_script_has_read_even_in_a_removed_file() {
 }
 
 #[test]
-fn cutting_an_output_that_is_appended_to_stops_the_job() {
+fn an_output_that_is_appended_to_is_cut_as_natively() {
     let sandbox = with_program();
     for way in ["cuts_output", "cuts_duplicate"] {
-        let run = format!("./lockclock run --on-failure restart -- ./closed_streams {way}");
-        let finished = sandbox.shell(&format!("echo 0 > out; echo 1 | {run} >> out")).finish();
-        assert!(
-            finished.status.code() == Some(70) && finished.stderr.contains("appended to"),
-            "{finished:?}"
-        );
-        assert!("0\n1\n".starts_with(&fs::read_to_string(sandbox.path("out")).unwrap()));
+        let [native, job] = ["", "./lockclock run --on-failure restart --"].map(|run| {
+            let script = format!("echo 0 > out; echo 1 | {run} ./closed_streams {way} >> out; cat -v out");
+            sandbox.shell(&script).finish().success()
+        });
+        assert_eq!(job, native, "{way}");
     }
 }
 
