@@ -3,22 +3,30 @@
 use super::*;
 
 /// Its size puts the first regular checkpoint off for 50 s.
-fn play(how: &str) -> Play {
-    Play::on(stage_of("tests/programs/early_child.c"), "", how)
+fn play(options: &str, how: &str) -> Play {
+    let sandbox = stage_of("tests/programs/early_child.c");
+    sandbox.shell("echo 1500 > model").finish().success();
+    Play::on(sandbox, options, how)
+}
+
+/// The `control` is begun first, so any rule that goes by time would have given it a checkpoint too.
+fn assert_early_checkpoint(options: &str, control: &str, how: &str) {
+    let (control, play) = (play(options, control), play(options, how));
+    await_restart_status(&play.sandbox, |restart| restart["checkpoints"].as_u64() >= Some(1));
+    for (play, place) in [(control, "to the start"), (play, "to checkpoint 1")] {
+        play.go_back();
+        let said = play.job.stderr();
+        assert!(said.contains(place) && !said.contains("put off"), "{said}");
+        play.assert_right();
+    }
 }
 
 #[test]
 fn a_child_at_the_start_is_followed_by_a_checkpoint() {
-    // The control is begun first, so any rule that goes by time would have given it a checkpoint too.
-    let (control, play) = (play("itself"), play("child"));
-    await_restart_status(&play.sandbox, |restart| restart["checkpoints"].as_u64() >= Some(1));
-    for (play, place) in [(control, "to the start"), (play, "to checkpoint 1")] {
-        play.go_back();
-        assert!(
-            play.job.stderr().contains(place) && !play.job.stderr().contains("put off"),
-            "{}",
-            play.job.stderr()
-        );
-        play.assert_right();
-    }
+    assert_early_checkpoint("", "itself", "child");
+}
+
+#[test]
+fn so_is_one_that_may_be_run_again_if_it_changes_what_the_job_has_read() {
+    assert_early_checkpoint("--rerun-children", "child", "edit");
 }

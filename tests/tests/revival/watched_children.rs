@@ -69,15 +69,6 @@ fn a_childs_file_that_another_program_has_added_to_stays_where_it_is() {
 }
 
 #[test]
-fn a_childs_change_to_what_the_job_has_read_is_followed_by_a_checkpoint() {
-    let steps = ["show model", "run echo 3000 > model", "at one", "show model"];
-    let play = play("echo 1500 > model; exec RUN", "--rerun-children", &steps);
-    await_restart_status(&play.sandbox, |restart| restart["checkpoints"].as_u64() >= Some(1));
-    play.go_back();
-    assert_eq!(finish(play).0.success(), "1500\n3000\n");
-}
-
-#[test]
 fn what_a_child_has_taken_from_an_inherited_pipe_is_not_gone_back_over() {
     for command in ["run read shot <&3", "run head -c 2 /dev/fd/3"] {
         play("exec RUN 3< <(seq 9)", RERUN, &[command, "at one"])
