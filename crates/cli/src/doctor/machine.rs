@@ -110,10 +110,15 @@ fn detection() -> Finding {
 fn kernel() -> Finding {
     let name = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
     match platform::try_dispatch() {
-        Ok(()) => Finding::fine("kernel", format!("Linux {} can trap system calls", name.trim())),
+        Ok(()) => Finding::fine(
+            "kernel",
+            format!("Linux {} can trap system calls, as all from 5.11 on can", name.trim()),
+        ),
         Err(error) => Finding::for_ranks(
             "kernel",
-            format!("cannot trap system calls ({error}); threads programs need Linux 5.11 or later"),
+            format!(
+                "cannot trap system calls ({error}); threads programs and --on-failure restart need Linux 5.11 or later"
+            ),
         ),
     }
 }
@@ -122,7 +127,7 @@ fn libc() -> Finding {
     const LEAST: [u32; 2] = [2, 34];
     let version = platform::libc_version();
     if version.split('.').map(|part| part.parse().unwrap_or(0)).ge(LEAST) {
-        Finding::fine("glibc", version)
+        Finding::fine("glibc", format!("{version}, and the least is 2.34"))
     } else {
         Finding::for_ranks(
             "glibc",
