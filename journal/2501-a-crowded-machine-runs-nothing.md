@@ -18,6 +18,6 @@ so checkpoints go on, where they had been put off as too large since the crowdin
 **Spares.** An offer had no room, which counted as endless, and a spare is given all of a lost machine's shares. So a crowded spare ended the job in the same way. Each of its beats now has its room.
 
 **Checks.** The simulator's `afford` had always agreed. With `Twist::Crowded` it refuses on one machine, and the story catches both planted bugs. Of 5,000 seeds one failed, and that one fails without any crowding too:
-after an outage of the whole network, a sound machine is left out.
+[a sound machine was left out after an outage](bugs/restart-outage_as_the_job_formed_cost_it_a_machine.md).
 
 **What is left.** A thread that has files on its machine's own disk cannot move, and then the job stops with that reason. A machine that becomes crowded during the restart itself still stops it. New threads are still dealt to a crowded machine.

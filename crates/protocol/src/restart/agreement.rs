@@ -266,7 +266,8 @@ impl Agreement {
         if !self.voters().any(|it| it == beat.from) {
             return;
         }
-        if self.heard.get(&beat.from).is_some_and(|(last, _)| last.healed_links < beat.healed_links) {
+        // A warden that has only now learned of the incarnation has no last, and has seen no gap either.
+        if self.heard.get(&beat.from).map_or(0, |(last, _)| last.healed_links) < beat.healed_links {
             self.lapses.note_healed_link(now);
         }
         self.lapses.note_beat(beat.from, self.gap(beat.from, now), now);
@@ -604,5 +605,26 @@ impl Agreement {
     fn silent(&self, now: Duration) -> Vec<Peer> {
         let age = now.saturating_sub(self.entered);
         self.gaps(now).filter(|&(_, gap)| gap.min(age) >= self.timeout).map(|(peer, _)| peer).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only the founder has entered the first incarnation when the whole network fails.
+    #[test]
+    fn a_member_that_learns_of_the_job_after_an_outage_knows_that_links_are_coming_back() {
+        let (timeout, later) = (Duration::from_secs(1), Duration::from_secs(7));
+        let mut wardens =
+            [0, 1, 2].map(|machine| Agreement::new(Peer { machine, ..Peer::default() }, 3, 2, timeout));
+        let mut pass = |from: usize, to: usize, now| {
+            let beat = wardens[from].beat_for(to as u16, now);
+            wardens[to].handle_beat(beat, now);
+        };
+        [(0, 1), (0, 2), (1, 0), (2, 0)].into_iter().for_each(|(from, to)| pass(from, to, Duration::ZERO));
+        pass(1, 0, later);
+        pass(0, 1, later);
+        assert!(wardens[1].current().is_some() && wardens[1].lapses.is_healing(later));
     }
 }
