@@ -104,6 +104,11 @@ fn runs_c(system: &System) {
     system.compare("./first_file r", &[]);
 }
 
+fn gets_the_newer_of_two_functions(system: &System) {
+    system.compile("replaced_functions.c", &[]);
+    system.compare("./replaced_functions", &[]);
+}
+
 fn runs_fortran(system: &System) {
     if installed(&["gfortran"]) {
         system.compile("stack_traces.f90", &["-fopenmp"]);
@@ -148,7 +153,7 @@ macro_rules! on_old_systems {
     };
 }
 
-on_old_systems!(runs_c, runs_fortran, runs_cxx, images_traces);
+on_old_systems!(runs_c, gets_the_newer_of_two_functions, runs_fortran, runs_cxx, images_traces);
 
 /// There the vDSO's functions are system calls. The job has a mount namespace in which the kernel's release is a file of the test's.
 #[test]

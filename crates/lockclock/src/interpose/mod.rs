@@ -12,11 +12,13 @@ mod messages;
 pub mod rebind;
 mod signals;
 mod stage;
+mod successors;
 pub mod upkeep;
 
 pub(crate) use foreign::guard_locks;
 pub use messages::Messages;
 pub use stage::{Stage, Use};
+pub use successors::next_definition;
 
 use libc::{c_int, c_void};
 use std::cell::Cell;
@@ -135,19 +137,7 @@ impl Next {
         if let Some(address) = beyond_namesakes(self.name) {
             return address as *mut c_void;
         }
-        // SAFETY: both names are C strings.
-        let address = unsafe {
-            // Before glibc 2.36, `dlsym` finds the condition variables and the timers of 2002.
-            let version = match self.name.to_bytes() {
-                name if name.starts_with(b"pthread_cond_") => Some(c"GLIBC_2.3.2"),
-                b"timer_create" => Some(c"GLIBC_2.3.3"),
-                _ => None,
-            };
-            version
-                .map(|version| libc::dlvsym(libc::RTLD_NEXT, self.name.as_ptr(), version.as_ptr()))
-                .filter(|found| !found.is_null())
-                .unwrap_or_else(|| libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()))
-        };
+        let address = next_definition(self.name);
         // If only a library needs this one, it may come after libc.
         let address = if address.is_null() { in_libc(self.name) } else { address };
         if address.is_null() {

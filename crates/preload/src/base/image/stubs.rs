@@ -50,6 +50,5 @@ fn own(objects: &[Object]) -> &Object {
 
 /// Where a stub leads. This library comes next after the executable.
 pub(super) fn definition(name: &CStr, ours: &Object) -> usize {
-    // SAFETY: the name is a C string.
-    ours.symbol(name).unwrap_or_else(|| unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) }.addr())
+    ours.symbol(name).unwrap_or_else(|| lockclock::interpose::next_definition(name).addr())
 }
