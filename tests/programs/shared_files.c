@@ -8,6 +8,7 @@
 #include <string.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -101,6 +102,18 @@ int main(int argc, char **argv) {
             NEED(!flock(files[it] = creat(name, 0600), LOCK_EX | LOCK_NB));
         }
         for (int it = 0; it < 2 * GATHERS; it++) NEED(write(files[it % GATHERS], "1", 1) == 1);
+    } else if (!strcmp(scene, "cut_short")) {
+        // Writes that fail, or stop within a page: at the limit on a file's length, and at memory that cannot be read.
+        char *bytes = mmap(NULL, 1 << 17, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        int data = open("data", O_RDWR), made = open("made", O_WRONLY | O_CREAT | O_EXCL | O_APPEND, 0600);
+        struct rlimit limit, low;
+        NEED(pread(data, bytes, 8, 0) == 4 && !memcmp(bytes, "0000", 4) && !getrlimit(RLIMIT_FSIZE, &limit));
+        memset(bytes, '1', 1 << 17);
+        low = (struct rlimit){50001, limit.rlim_max};
+        NEED(pwrite(data, bytes, 60000, 2) == 60000 && !setrlimit(RLIMIT_FSIZE, &low));
+        memset(bytes, '2', 1 << 17);
+        NEED(pwrite(data, bytes, 1 << 17, 1) == 50000 && write(made, bytes, 1 << 17) == 50001 && !setrlimit(RLIMIT_FSIZE, &limit));
+        NEED(write(open("data", O_RDONLY), "3", 1) < 0 && errno == EBADF && write(data, (void *)4096, 1 << 16) < 0 && errno == EFAULT);
     } else if (!strcmp(scene, "scribble")) {
         pthread_t threads[THREADS];
         struct stat status;

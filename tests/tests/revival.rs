@@ -22,6 +22,8 @@ mod mapped_inputs;
 mod pauses;
 #[path = "revival/queues.rs"]
 mod queues;
+#[path = "revival/random_writes.rs"]
+mod random_writes;
 #[path = "revival/shared_files.rs"]
 mod shared_files;
 #[path = "revival/surroundings.rs"]

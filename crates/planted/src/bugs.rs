@@ -264,6 +264,16 @@ pub enum Bug {
     SparesRoomIgnored,
     /// A file is changed while the record of what was there is on its way to the other members.
     ChangedBeforeLogged,
+    /// A write that has returned may be left out of its page's sum, as one may that was under way.
+    LastWriteInDoubt,
+    /// A write that was under way must be in its page's sum.
+    WriteUnderWayCounted,
+    /// Any two writes to one page count as having raced.
+    EveryOverwriteRaces,
+    /// A page's sum begins again at each cut, so what another program wrote before that is not noticed.
+    CutForgivesAll,
+    /// A file's length is left to the sums of its pages, which cannot see zeroes.
+    LengthUnchecked,
     /// A commit empties the undo log, though the workers have changed files since they were let go.
     CommitForgetsLaterChanges,
     /// What was written before an attempt at a checkpoint that was put off is left out of the next.

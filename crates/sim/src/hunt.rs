@@ -65,6 +65,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::CopiedFolderTrusted,
     Bug::CutAtOnce,
     Bug::CutBytesFreedUnpublished,
+    Bug::CutForgivesAll,
     Bug::CutNotAskedAgain,
     Bug::CutPublishedUnlogged,
     Bug::CutSectionResumed,
@@ -73,6 +74,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DeadWritersMarkerSkipped,
     Bug::DeclinedPageOfferedAgain,
     Bug::DoublePassCountedTwice,
+    Bug::EveryOverwriteRaces,
     Bug::FetchOutlivesItsFrame,
     Bug::FlushMissesPostedReleases,
     Bug::ForgottenBlockAwaited,
@@ -86,8 +88,10 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::JoinerLacksTombstones,
     Bug::LastCopiesDropped,
     Bug::LastUnlockForgotten,
+    Bug::LastWriteInDoubt,
     Bug::LeaseIgnored,
     Bug::LeavesBeforeItsSignals,
+    Bug::LengthUnchecked,
     Bug::LentWithoutLostDiff,
     Bug::MeshForgetsOtherBorrowers,
     Bug::MeshIgnoresOutsiders,
@@ -125,6 +129,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,
     Bug::WriteBackOvertakesRelease,
+    Bug::WriteUnderWayCounted,
 ];
 
 /// Prints a case that catches each bug, and tells whether there always was one. It can `remember` them for next time.

@@ -85,7 +85,7 @@ pub enum FromWorker {
     /// The same for a change to one file, whose outcome it will tell.
     Write(Change, Writer),
     /// Not answered: that thread's call is over. If it went by a descriptor, this is how it has left the file.
-    Wrote(i32, Option<Outcome>),
+    Wrote(i32, Ending, Option<Outcome>),
     /// The same as [`Self::Change`] for a call that fails if another program takes or frees the name first, or has the lock.
     Attempt {
         /// Tells it from the worker's others.
@@ -337,15 +337,54 @@ impl Change {
     }
 }
 
-/// Who is about to change a file.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Who is about to change a file, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Writer {
     /// The id of the thread.
     pub thread: i32,
-    /// Where it has the new bytes, if they lie in one piece.
-    pub address: Option<u64>,
     /// How often its process has asked for a lock on a file.
     pub lock_requests: u64,
+    /// Nanoseconds on the wall clock.
+    pub time: u64,
+    /// What the file is to get.
+    pub source: Source,
+}
+
+/// Where the new bytes of a file come from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    /// These pieces of the worker's memory. It may give the tally's checksum of what each page of the file is to get, which spares a copy.
+    Memory(Vec<Range<u64>>, Option<Vec<u32>>),
+    /// Another of its open files, from this offset on.
+    File(RawFd, u64),
+    /// Stores to a mapping. These are the old bytes XOR the new.
+    Stores(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// They are zeroes.
+    Zeroes {
+        /// Up to here.
+        end: u64,
+        /// Whether a shorter file is given that length.
+        may_grow: bool,
+    },
+    /// There are none, but a shorter file is given this length.
+    Extend(u64),
+    /// There are none, and the file is given this length.
+    Cut(u64),
+    /// The call changes no byte, and no length.
+    Nothing,
+    /// They cannot be known before the call, as those of a pipe.
+    Unknown,
+}
+
+/// How a call on a file has ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// As in [`Writer`].
+    pub time: u64,
+    /// Its result, unless it has failed.
+    pub count: Option<u64>,
+    /// The file's length and the descriptor's offset, if another call has moved either, so that this may have written further on.
+    pub displaced: Option<[u64; 2]>,
 }
 
 /// A file just after a call has changed it.
@@ -357,8 +396,6 @@ pub struct Outcome {
     pub modified: SystemTime,
     /// When its inode last changed.
     pub changed: SystemTime,
-    /// Whether the call may have written elsewhere than was announced, since another thread had moved the descriptor's offset.
-    pub has_strayed: bool,
 }
 
 /// A call that looks for a name, measures a file or lists a directory.

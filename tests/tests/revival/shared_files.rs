@@ -139,6 +139,29 @@ fn the_jobs_own_racing_threads_are_not_taken_for_another_program() {
 }
 
 #[test]
+fn nor_are_its_writes_that_have_failed_or_were_cut_short() {
+    assert_goes_back(play("cut_short"));
+}
+
+#[test]
+fn a_file_that_was_published_by_a_link_and_then_emptied_is_not_made_again() {
+    let play = play("linked");
+    open(&play.sandbox, "made").set_len(0).unwrap();
+    play.kill_a_node();
+    assert_stops(play, "another program has cut or replaced");
+}
+
+#[test]
+fn an_older_file_may_grow_between_two_runs_unless_the_checkpoint_is_a_backup() {
+    let options = format!("{NEVER} --data saved");
+    let sandbox = Play::on(stage_with_data(), &options, "add").adjourn();
+    sandbox.shell("cp -a saved backup; printf 5 >>data").finish().success();
+    let sandbox = Play::resume(sandbox, &options, "add").assert_right();
+    sandbox.shell("rm -r saved; mv backup saved").finish().success();
+    assert_stops(Play::resume(sandbox, &options, "add"), "has 5 bytes, and had 4");
+}
+
+#[test]
 fn a_hard_link_is_undone_if_its_file_is_new() {
     let sandbox = assert_goes_back(play("linked"));
     assert_eq!(sandbox.shell("cat data made twin; [ ! -e partial ]").finish().success(), "000011");

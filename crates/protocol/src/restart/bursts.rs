@@ -1,11 +1,11 @@
-//! The undo log's account of when and where the job has written, by which another program's writes are told from its own.
+//! The undo log's account of which files the job has written, and when. What it wrote is in the [tally](super::tally).
 //!
 //! A *burst* is a run of one thread's calls on one file, between which nothing else has changed that file. Its beginning is in
 //! the log before its first call is made. Its end follows within a few hundredths of a second, unless the machine is lost.
 
 use super::{Birth, Lock, Peer, Place};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::ffi::OsString;
 use std::time::SystemTime;
 
 /// What `stat` has said of a file at some moment.
@@ -30,13 +30,12 @@ pub struct Burst {
     pub place: Place,
     /// The file before its first call.
     pub found: Stamp,
-    /// It writes nothing outside these.
-    pub bytes: Range<u64>,
+    /// Whether it may change the file's bytes or length, and not only its mode or times.
+    pub writes: bool,
+    /// Whether its calls' entries reach the disk before they do.
+    pub is_synced: bool,
     /// The exclusive locks that its process had on any files, but for those that an earlier burst has named.
     pub guards: Vec<Lock>,
-    /// If it is a single write that another program's may follow at once: an append, or one under such a lock, which passes on as
-    /// soon as the worker dies.
-    pub exact: Option<ExactWrite>,
 }
 
 impl Burst {
@@ -51,15 +50,6 @@ impl Burst {
     }
 }
 
-/// What one write changes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ExactWrite {
-    /// Where it goes, if no other comes first.
-    pub bytes: Range<u64>,
-    /// For each page of the file that it touches, the checksums of its part before and after.
-    pub pages: Vec<[u32; 2]>,
-}
-
 /// The end of one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BurstEnd {
@@ -69,6 +59,15 @@ pub struct BurstEnd {
     pub place: Place,
     /// The file after its last call.
     pub left: Stamp,
-    /// What it may have written.
-    pub bytes: Vec<Range<u64>>,
+}
+
+/// A file that has one machine's entries for one file system.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TallyFile {
+    /// Its name.
+    pub path: OsString,
+    /// The disks of that machine, which stand for its clock.
+    pub disks: u64,
+    /// With `--data`, if the file system is the machine's own: stands for the kernel and the mount, whose cache a power cut loses.
+    pub cache: Option<[u64; 2]>,
 }

@@ -170,7 +170,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.ask(Order::Recover).await?.map_err(stop)?;
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
-                // No later attempt looks for other programs' writes once the log has this, so no refusal may follow it.
+                // Once the log has this, files are judged only by their pages. So the last look at their times and lengths comes first.
                 self.ask(Order::Confirm).await?.map_err(stop)?;
                 term.log(incarnation.attempt(0), vec![Record::Undoing]).await?;
                 let reports = self.ask(Order::Undo).await?.map_err(stop)?;

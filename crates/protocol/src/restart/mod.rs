@@ -35,13 +35,14 @@ mod selection;
 mod shares;
 mod state;
 mod succession;
+pub mod tally;
 #[cfg(test)]
 mod tests;
 mod undo;
 mod witness;
 
 pub use agreement::{Agreement, Beat};
-pub use bursts::{Burst, BurstEnd, ExactWrite, Stamp};
+pub use bursts::{Burst, BurstEnd, Stamp, TallyFile};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
 pub use cut::{

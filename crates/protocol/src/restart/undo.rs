@@ -6,7 +6,7 @@
 //! But another program may change a name between the record and the call, as when two jobs claim one task. Going back must not
 //! undo that, so the records of an [`Attempt`] are withdrawn if its call has failed or was never made.
 
-use super::{Answer, Burst, BurstEnd, CheckpointId, Look, Question, Stamp};
+use super::{Answer, Burst, BurstEnd, CheckpointId, Look, Question, Stamp, TallyFile};
 use crate::WorkerId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -288,25 +288,22 @@ pub enum Record {
     Name(Place, Was),
     /// What lay in a file, from this offset on, and that file's inode.
     Bytes(Place, u64, OldBytes, u64),
-    /// The job may make this file as long as it likes. Otherwise it adds no more than is [`Self::Appended`].
+    /// The job may have changed this file's length otherwise than by appending.
     Grown(Place),
-    /// One machine's account of what it appends to a file, by which another program's bytes are told from the job's.
-    Appended {
-        /// Which file.
-        place: Place,
-        /// So many of the bytes that the machine had claimed have not been appended, and will not be.
-        unused: u64,
-        /// How long the file is now.
-        length: u64,
-        /// So many more may be appended.
-        claimed: u64,
-    },
     /// A thread begins to change a file.
     Writing(Box<Burst>),
     /// It has paused.
     Wrote(Box<BurstEnd>),
     /// The file that is about to lose this name.
     Found(Place, Stamp),
+    /// It is to have that name instead.
+    Renaming(Place, OsString),
+    /// A machine enters its calls in this [tally](super::tally).
+    Tally(Box<TallyFile>),
+    /// An entry that no such file could take, with the disks of its machine.
+    Tallied(u64, Box<super::tally::Entry>),
+    /// With `--data`: this file is there only until the job has gone on from this log. It may have the id of a burst that the log has.
+    Token(OsString),
     /// The job may make a file under this name by a call that would as well open one that is there.
     Shareable(Place),
     /// This file or directory is about to get that other name.
@@ -466,13 +463,14 @@ impl Record {
             | Self::Bytes(place, ..)
             | Self::Grown(place)
             | Self::Vacated { place, .. }
-            | Self::Appended { place, .. }
             | Self::Uncopied(place, ..)
             | Self::Linked(place, _)
             | Self::Found(place, _)
+            | Self::Renaming(place, _)
             | Self::Shareable(place)
             | Self::Moved(place, ..) => Some(place),
             Self::Guarding(..) | Self::Guarded(..) | Self::Unguarded(_) | Self::Taking(..) => None,
+            Self::Tally(_) | Self::Tallied(..) | Self::Token(_) => None,
             Self::Writing(burst) => Some(&burst.place),
             Self::Wrote(end) => Some(&end.place),
             Self::Spawned | Self::Childs(..) | Self::Filled(_) | Self::Read(..) | Self::Copied(..) => None,
@@ -507,12 +505,11 @@ impl Record {
             | Self::Bytes(place, ..)
             | Self::Grown(place)
             | Self::Vacated { place, .. }
-            | Self::Appended { place, .. }
             | Self::Uncopied(place, ..)
             | Self::Linked(place, _)
             | Self::Found(place, _)
             | Self::Shareable(place) => vec![&mut place.path],
-            Self::Moved(from, _, to) => vec![&mut from.path, to],
+            Self::Moved(from, _, to) | Self::Renaming(from, to) => vec![&mut from.path, to],
             Self::Writing(burst) => vec![&mut burst.place.path],
             Self::Wrote(end) => vec![&mut end.place.path],
             Self::Filled(path) => vec![path],
@@ -658,10 +655,12 @@ impl UndoLog {
         self.0.iter().map(|(_, record)| record.unwrapped())
     }
 
-    /// The stashes that have its [`OldBytes`], and its [bins](Self::bins).
+    /// The stashes that have its [`OldBytes`], its tallies and tokens, and its [bins](Self::bins).
     pub fn stashes(&self) -> BTreeSet<PathBuf> {
         let stash_of = |record: &Record| match record {
             Record::Bytes(_, _, OldBytes::Stashed { stash, .. }, _) => Some(stash.into()),
+            Record::Tally(tally) => Some(tally.path.clone().into()),
+            Record::Token(path) => Some(path.into()),
             _ => None,
         };
         let earlier =

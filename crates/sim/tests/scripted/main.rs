@@ -29,6 +29,7 @@ mod sharing;
 mod spawns;
 mod spills;
 mod story;
+mod tallies;
 mod teams;
 mod tenure;
 mod tries;

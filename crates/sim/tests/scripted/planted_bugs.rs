@@ -32,6 +32,7 @@ use crate::restarts::*;
 use crate::seats::*;
 use crate::sharing::*;
 use crate::spills::*;
+use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
 use crate::witnesses::*;
@@ -39,6 +40,11 @@ use crate::witnesses::*;
 catches! {
     outsiders_save: SavedBehindBarriers by a_barrier_of_some_shows_what_an_outsider_has_saved,
     last_copies: LastCopiesDropped by a_split_that_parts_both_copies_from_the_voters_is_waited_out,
+    last_write: LastWriteInDoubt by nor_one_that_brings_back_what_the_job_had_written_before saying "a rival is missed",
+    write_under_way: WriteUnderWayCounted by a_job_that_is_alone_is_always_explained saying "a lone job is stopped",
+    overwrites: EveryOverwriteRaces by nor_one_that_brings_back_what_the_job_had_written_before saying "a rival is missed",
+    forgiving_cut: CutForgivesAll by nor_is_one_that_the_job_has_since_written_over_or_cut_off saying "a rival is missed",
+    unchecked_length: LengthUnchecked by nor_a_length_that_differs_only_by_zeroes saying "a rival is missed",
     idle_owner: IdleNodeKeepsSavedPage by a_node_that_falls_idle_sends_home_the_pages_that_it_took_over,
     seated_bytes: SeatKeepsPublishedBytes by what_a_team_on_one_node_has_published_outlives_that_node,
     held_back_read: HeldBackBytesRead by a_reader_waits_for_the_unlock_but_not_for_a_neighbour,

@@ -304,18 +304,19 @@ impl Machine {
         Ok(taker.join().expect("a panic aborts")?)
     }
 
-    /// As [`files::check_others`], unless the user vouches for the files of a stopped job, which may have been copied since.
     fn check_others(&self, duty: &Duty, heritage: &Heritage) -> Result<(), String> {
-        let is_resumed = heritage.manifest.id.founder != self.term.incarnation.founder.boot;
-        if is_resumed && self.term.warden.setting.variable(files::TRUST_VARIABLE).is_some() {
-            return Ok(());
-        }
-        files::check_others(
-            duty,
-            &Users::new(&heritage.undo, &self.is_own_process()),
-            &self.guards,
-            is_resumed && self.term.rules().is_resuming,
-        )
+        files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)
+    }
+
+    /// Tells the recorder of the files that the job has `written`, of which this machine looks after some.
+    fn note_written(&self, written: &restart::Lengths) -> Result<(), Over> {
+        let (members, me) = (&self.term.incarnation.members, self.term.me());
+        let first_with =
+            |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
+        record(&self.term, |it| {
+            it.note_written(written, |place| *first_with(place).unwrap_or(&members[0]) == me)
+        })
+        .map(drop)
     }
 
     /// If the job is about to go back to before a signal, says so, and [keeps](files::undone) what that undoes.
@@ -443,6 +444,9 @@ impl Host for Machine {
             let mut duty = survey.conclude(heritage)?;
             wings::enter(&mut duty, heritage.undo.wings_in_use())?;
             let is_resumed = heritage.manifest.id.founder != incarnation.founder.boot;
+            (duty.is_resumed, duty.is_trusted) =
+                (is_resumed && self.term.rules().is_resuming, is_resumed && is_trusted);
+            duty.may_be_backup = duty.is_resumed && !files::tallies::is_latest(&heritage.undo);
             files::verify(&duty)?;
             // A machine that has been started again has the old name for its disks, but perhaps not the old files.
             let mut neighbours = incarnation.members.iter().filter(|it| it.disks == self.term.me().disks);
@@ -532,7 +536,7 @@ impl Host for Machine {
         let was_there = aside.path().exists();
         let (is_own, mut guards) = (self.is_own_process(), std::mem::take(&mut self.guards));
         let users = Users::new(&heritage.undo, &is_own);
-        let undoing = Undoing::new(&duty, &users, &aside);
+        let undoing = Undoing::new(&duty, &users, &aside).map_err(Failure::Obstacle)?;
         let flags = files::restorers::Flags::new(&duty, &term.incarnation, term.me());
         let await_lease = || loop {
             flags.raise();
@@ -596,7 +600,8 @@ impl Host for Machine {
         let heritage = term.with(|state| state.logic.heritage.clone())?;
         heritage.iter().for_each(renew_caches);
         heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
-        let log = heritage.map(|it| it.undo);
+        heritage.iter().for_each(|it| files::tallies::remove_old(&it.undo));
+        let (log, written) = heritage.map(|it| (it.undo, it.manifest.files)).unzip();
         let in_doubt = log.iter().flat_map(|it| locks::in_doubt(it, term.me(), &term.incarnation.members));
         complete(term.log(interval, in_doubt.collect()))?;
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
@@ -610,6 +615,7 @@ impl Host for Machine {
                 state.run.workers.all.extend(share.processes.keys().map(|&worker| (worker, unborn())));
             }
         })?;
+        self.note_written(&written.unwrap_or_default())?;
         let started = Running::start(term, input_read);
         self.nodes = Some(started.map_err(|error| Failure::Obstacle(format!("{error:#}")))?);
         Ok(())
@@ -748,6 +754,7 @@ impl Host for Machine {
         if durable {
             let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
             files::written::add_versions(&mut report.files, &heritage.manifest.files);
+            record(term, |it| it.note_written(&report.files, |_| true))?;
             report.premises =
                 files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
         }

@@ -31,7 +31,6 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
         let stashes = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.stashes()))?;
         stash::remove(stashes.iter().flatten());
     }
-    recorder.note_logged();
     Ok(recorder.is_settled())
 }
 

@@ -25,6 +25,7 @@ mod attempts;
 mod beginnings;
 mod boards;
 mod budget;
+mod calls;
 mod connections;
 mod dismissals;
 mod extended;

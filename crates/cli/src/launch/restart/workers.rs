@@ -1,5 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
+use super::calls::Calls;
 use super::files::{Recorder, inodes, looks, resolve, sections};
 use super::lineage::bears_mark;
 use super::logging::{await_lease, record};
@@ -124,24 +125,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         let is_settled = recorder.lock().expect("a panic aborts").is_settled();
         settle(is_settled)
     };
-    let write = |change: Change, writer| {
-        let bytes =
-            if let Change::Bytes(file, bytes) = &change { Some((*file, bytes.clone())) } else { None };
-        let file =
-            if let Change::Bytes(file, _) | Change::Append(file, _) = change { Some(file) } else { None };
-        file.into_iter().for_each(|file| super::extended::note_write(pid, file));
-        let mut needs_flush = false;
-        record(term, |recorder| {
-            let records = recorder.prepare_burst(term.me(), id, pid, change, writer);
-            needs_flush = file.is_some_and(|file| recorder.needs_flush(pid, file));
-            records
-        })?;
-        if let Some((file, bytes)) = bytes {
-            record(term, |recorder| recorder.prepare_write(pid, file, bytes))?;
-        }
-        let answer = if needs_flush { ToWorker::Flush } else { ToWorker::Lease }(await_lease(term)?);
-        warden::send(socket, &encode(&answer)).map_err(|_| Over)
-    };
+    let mut calls = Calls::new(term, id, pid);
     let (machine, founder) = term.command();
     let draw = |number, has_ended| Draw { machine, number, founder, has_ended };
     let (mut is_watching, connection) = (false, u64::from_le_bytes(random()));
@@ -160,10 +144,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             {
                 warden::send(socket, &encode(&ToWorker::Made)).map_err(|_| Over)?
             }
-            FromWorker::Write(change, writer) => write(change, writer)?,
-            FromWorker::Wrote(thread, outcome) => {
-                recorder.lock().expect("a panic aborts").note_outcome(pid, thread, outcome);
-                settle_looks()?
+            FromWorker::Write(change, writer) => {
+                let answer = if calls.begin(change, writer)? { ToWorker::Flush } else { ToWorker::Lease };
+                warden::send(socket, &encode(&answer(await_lease(term)?))).map_err(|_| Over)?
+            }
+            FromWorker::Wrote(thread, ending, outcome) => {
+                calls.end(&recorder, thread, ending, outcome)?;
+                settle_looks()?;
+                calls.send_unless(|| has_more_to_say(socket))
             }
             FromWorker::Change(change) => {
                 if let Change::InheritedOffset(file) = change {

@@ -32,7 +32,7 @@ pub(super) fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
 }
 
 /// A call that finds nothing changes nothing, and another program may be about to put a file there.
-fn exists(name: &Name) -> bool {
+pub(super) fn exists(name: &Name) -> bool {
     let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
     statat(directory, &name.path, AtFlags::empty()).err() != Some(Errno::NOENT)
 }

@@ -20,7 +20,7 @@ pub use line::{copies, forget_socket, hold_lease, socket};
 pub use own_output::gather_output;
 pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
-pub use writes::{storing, write_own};
+pub use writes::{Stores, storing, write_own};
 
 use super::{
     close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
@@ -184,7 +184,11 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
                     let number = *attempt.insert(ATTEMPTS.fetch_add(1, Relaxed));
                     ask_for_lease(&FromWorker::Attempt { number, change, can_mark: marked.is_some(), flags })
                 }
-                false if change.is_write() => write.insert(writes::Write::of(call, &change)).announce(change),
+                false if change.is_write() => {
+                    let (announced, verdict) = writes::Write::announce(call, change);
+                    write = Some(announced);
+                    verdict
+                }
                 false => announce(change),
             }
         };
@@ -204,8 +208,9 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         hold_lease();
         let call = marked.unwrap_or(call);
-        let mut result =
-            make_in_two_steps(call, &detour).unwrap_or_else(|| detours::make(call, &detour, make_plainly));
+        let has_found_nothing = write.as_ref().is_some_and(|it| it.finds_nothing);
+        let mut result = make_in_two_steps(call, &detour, has_found_nothing)
+            .unwrap_or_else(|| detours::make(call, &detour, make_plainly));
         if let Some(write) = write {
             result = runtime::privately(|| write.conclude(result));
         }
@@ -249,7 +254,7 @@ fn make_plainly(call: SystemCall) -> Result<usize, Errno> {
 
 /// Makes a call that cuts a file which it finds by name. Finding it can wait for long, as for a file server, and the
 /// kernel would take that up again after a freeze. So the lease is checked once more when the file is open.
-fn make_in_two_steps(call: SystemCall, detour: &detours::Detour) -> Emulated {
+fn make_in_two_steps(call: SystemCall, detour: &detours::Detour, has_found_nothing: bool) -> Emulated {
     let [first, second, third, fourth, ..] = call.arguments;
     let (directory, path, flags, mode, length) = match call.number {
         SYS_open => (AT_FDCWD as usize, first, second as c_int, third, 0),
@@ -273,9 +278,12 @@ fn make_in_two_steps(call: SystemCall, detour: &detours::Detour) -> Emulated {
         // SAFETY: it has just been opened, and nothing else knows of it.
         let file = unsafe { OwnedFd::from_raw_fd(number as RawFd) };
         hold_lease();
-        // One that has just been made needs no cut.
-        let is_new = flags & O_CREAT != 0 && is_file.is_err() && fstat(&file).is_ok_and(|it| it.st_size == 0);
-        let cut = if is_new { Ok(()) } else { rustix::fs::ftruncate(&file, length) };
+        let cut = match has_found_nothing {
+            // One that has just been made needs no cut.
+            true if flags & O_CREAT != 0 && fstat(&file).is_ok_and(|it| it.st_size == 0) => Ok(()),
+            true => writes::cut(number as RawFd, length),
+            false => rustix::fs::ftruncate(&file, length),
+        };
         if cut.is_ok() && call.number != SYS_truncate {
             return Ok(file.into_raw_fd() as usize);
         }

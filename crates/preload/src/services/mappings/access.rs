@@ -47,8 +47,7 @@ pub struct Facts {
 /// A file's length, and when it was last modified.
 pub type Stamp = (u64, [i64; 2]);
 
-/// The stores to one page of a file: its offset, and the place and value of each byte.
-pub type Stores = (u64, Vec<(u16, u8)>);
+pub use restart::files::Stores;
 
 impl Facts {
     fn of(file: BorrowedFd) -> Result<Self, Errno> {
@@ -164,11 +163,8 @@ impl File<'_> {
 }
 
 fn store_here(file: BorrowedFd, pages: Vec<Stores>) -> Result<(), Errno> {
-    let part = |(offset, stores): &Stores| {
-        Some(offset + u64::from(stores.first()?.0)..offset + u64::from(stores.last()?.0) + 1)
-    };
-    restart::files::storing(file.as_raw_fd(), pages.iter().filter_map(part), || {
-        for (offset, stores) in pages.iter().filter(|it| !it.1.is_empty()) {
+    restart::files::storing(file.as_raw_fd(), &pages, |pages| {
+        for (offset, stores) in pages {
             let access = ProtFlags::READ | ProtFlags::WRITE;
             // SAFETY: the kernel picks a free address, and each place is within the page and the file.
             unsafe {

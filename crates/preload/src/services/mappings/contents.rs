@@ -151,7 +151,7 @@ impl Window {
             let stores = within.iter().map(|piece| self.take_stores(piece, foreign, occasion));
             runtime::pause::forbidden(|| match (file, file.is_sealed()) {
                 // A file's token must not be kept while shared memory is read.
-                (File::Here(file), false) if !self.state.is_networked => self.store(file, &within, stores),
+                (File::Here(file), false) if !self.state.is_networked => self.store(file, stores),
                 (_, is_sealed) => self.send(file, is_sealed, stores),
             })?;
             if occasion == Occasion::Syncing { file.sync() } else { Ok(()) }
@@ -184,26 +184,29 @@ impl Window {
     }
 
     /// Changed bytes often alternate with unchanged ones, so they go through a real mapping, and not by `pwrite`.
-    fn store(
-        &self,
-        file: BorrowedFd,
-        changed: &[Range<usize>],
-        stores: impl Iterator<Item = Stores>,
-    ) -> Result<(), Errno> {
-        let parts = changed.iter().map(|piece| self.offset_of(piece.start)..self.offset_of(piece.end));
+    fn store(&self, file: BorrowedFd, stores: impl Iterator<Item = Stores>) -> Result<(), Errno> {
         let (access, length) = (ProtFlags::READ | ProtFlags::WRITE, self.range.len());
-        // SAFETY: the kernel picks a free address, and only bytes within the file are stored to.
-        restart::files::storing(file.as_raw_fd(), parts, || unsafe {
-            let real = mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, self.offset)?;
-            for (offset, stores) in stores {
-                let page = real.cast::<u8>().add((offset - self.offset) as usize);
+        // SAFETY: the kernel picks a free address.
+        let real =
+            unsafe { mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, self.offset) }?;
+        let store = |pages: &[Stores]| {
+            for (offset, stores) in pages {
+                let page = real.cast::<u8>().wrapping_add((offset - self.offset) as usize);
                 for some in stores.chunks(STORES_PER_LEASE_CHECK) {
                     restart::files::hold_lease();
-                    some.iter().for_each(|&(at, byte)| page.add(at.into()).write_volatile(byte));
+                    // SAFETY: only bytes within the mapping and the file are stored to.
+                    some.iter().for_each(|&(at, byte)| unsafe { page.add(at.into()).write_volatile(byte) });
                 }
             }
-            munmap(real, length)
-        })
+            Ok(())
+        };
+        let (mut stores, mut outcome) = (stores.peekable(), Ok(()));
+        while outcome.is_ok() && stores.peek().is_some() {
+            let pages = Vec::from_iter(stores.by_ref().take(PIECE_BYTES / PAGE_SIZE));
+            outcome = restart::files::storing(file.as_raw_fd(), &pages, store);
+        }
+        // SAFETY: nothing refers to it any more.
+        outcome.and(unsafe { munmap(real, length) })
     }
 
     /// The same for a file that is open in another process, is on a network's file system, or is sealed.

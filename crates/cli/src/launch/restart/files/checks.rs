@@ -1,13 +1,14 @@
 //! What must be true before any file is put back. If it is not, the job stops, and has changed nothing.
 
 use super::children::Children;
+use super::foreign::Judge;
 use super::guards::Guards;
 use super::owners::Owners;
 use super::stash::MAX_RUN_BYTES;
 use super::survey::Duty;
 use super::uncopied::reach;
 use super::users::Users;
-use super::{birth_of, foreign, look, room, stash};
+use super::{birth_of, look, room, stash};
 use crate::launch::restart::process::hash_of;
 use lockclock_protocol::restart::{OldBytes, Peer, Place, Record, UndoLog, Was};
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,22 +53,21 @@ pub fn verify(duty: &Duty) -> Result<(), String> {
     check_nothing_has_moved(duty)?;
     check_no_name_is_a_strangers(duty)?;
     check_nothing_lacks(duty)?;
-    check_nothing_was_cut(duty)?;
     check_nothing_is_delivered(duty)?;
-    check_nothing_is_added(duty)?;
     if duty.is_begun { Ok(()) } else { room::check(duty) }
 }
 
 /// Fails if going back would erase what another program has written, or take a file from under it.
-pub fn check_others(duty: &Duty, users: &Users, guards: &Guards, is_resumed: bool) -> Result<(), String> {
+pub fn check_others(duty: &Duty, users: &Users, guards: &Guards) -> Result<(), String> {
+    if duty.is_trusted {
+        return Ok(());
+    }
     // This may wait, so it comes first. But what another has written is the better reason.
     let is_unused = check_nothing_is_in_use(duty, users, guards);
-    if !duty.is_begun {
-        foreign::check(duty, is_resumed).map_err(|why| match is_resumed {
-            true => format!("{why}. If they have only been copied, set {TRUST_VARIABLE}=1"),
-            false => why,
-        })?;
-    }
+    Judge::new(duty)?.check().map_err(|why| match duty.is_resumed {
+        true => format!("{why}. If they have only been copied, set {TRUST_VARIABLE}=1"),
+        false => why,
+    })?;
     is_unused
 }
 
@@ -165,43 +165,6 @@ fn check_nothing_lacks(duty: &Duty) -> Result<(), String> {
     Ok(())
 }
 
-/// Fails if the job has found a file without some old bytes that the log lacks too. A log that has been rotated may since have grown
-/// to its old length, with other bytes.
-fn check_nothing_was_cut(duty: &Duty) -> Result<(), String> {
-    let (mut pieces, mut shortest) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-    for record in &duty.records {
-        let mut sight = None;
-        match record {
-            Record::Name(place, Was::Nothing) => sight = Some((place, 0)),
-            Record::Name(place, Was::File(length, _)) => sight = Some((place, *length)),
-            Record::Writing(burst) => sight = Some((&burst.place, burst.found.length)),
-            // It may have been cut under another of its names.
-            Record::Bytes(place, offset, bytes, inode) => [Ok(*inode), Err(place.path())]
-                .into_iter()
-                .for_each(|key| pieces.entry(key).or_default().push(*offset..offset + bytes.length())),
-            _ => {}
-        }
-        if let Some((place, length)) = sight {
-            shortest.entry(place.path()).and_modify(|it: &mut u64| *it = length.min(*it)).or_insert(length);
-        }
-    }
-    for (path, was) in duty.earliest() {
-        if let Was::File(then, traits) = was
-            && !(duty.uncopied.contains_key(path) || shortest[path] >= *then)
-        {
-            let kept =
-                [Ok(traits.inode), Err(path)].map(|key| pieces.get(&key).map_or(&[][..], Vec::as_slice));
-            if reach(shortest[path], kept.concat()) < *then {
-                return Err(format!(
-                    "another program has cut or replaced {} since then, so its old bytes cannot be put back; the files are left as they are",
-                    path.display()
-                ));
-            }
-        }
-    }
-    Ok(())
-}
-
 /// Fails if another program has put a file under a name that the job frees and never fills, whether or not the job has taken that one too.
 fn check_nothing_is_delivered(duty: &Duty) -> Result<(), String> {
     let refusal = |path: &Path| {
@@ -266,61 +229,20 @@ fn is_partly_put_back(path: &Path, pieces: &[(u64, &OldBytes)]) -> io::Result<bo
     Ok(true)
 }
 
-/// A file's length can be no more than it was and the job has claimed to append, at any point of the log and now.
-fn check_nothing_is_added(duty: &Duty) -> Result<(), String> {
-    let (earliest, rewritten) = (duty.earliest(), duty.rewritten());
-    // Hard links have one account.
-    let key = |path| match earliest.get(path) {
-        Some(Was::File(_, traits)) => Ok(traits.inode),
-        _ => Err(path),
-    };
-    let mut bounds = BTreeMap::new();
-    for (&path, was) in &earliest {
-        let bound: &mut u64 = bounds.entry(key(path)).or_default();
-        *bound = (*bound).max(if let Was::File(length, _) = was { *length } else { 0 });
-    }
-    for record in &duty.records {
-        if let Record::Grown(place) = record {
-            bounds.remove(&key(place.path()));
-        }
-    }
-    let refusal = |path: &Path| {
-        Err(format!(
-            "another program has added to {} since then, and going back would erase that; the file is left as it is",
-            path.display()
-        ))
-    };
-    for record in &duty.records {
-        if let Record::Appended { place, unused, length, claimed } = record
-            && let Some(bound) = bounds.get_mut(&key(place.path()))
-        {
-            *bound = bound.saturating_sub(*unused);
-            if length > bound {
-                return refusal(place.path());
-            }
-            *bound = bound.saturating_add(*claimed);
-        }
-    }
-    for (&path, was) in &earliest {
-        if (rewritten.contains(path) || !matches!(was, Was::File(..)))
-            && let (Some(&bound), Length::Is(now)) = (bounds.get(&key(path)), length_of(path)?)
-            && now > bound
-        {
-            return refusal(path);
-        }
-    }
-    Ok(())
-}
-
 /// For disks that nobody has watched: fails if a file that the job had written there is gone or shorter, as after a purge of scratch space. Or
-/// if one of its own is longer, as when the checkpoint is a backup from which the job has gone on before.
+/// if one of its own is longer. So is any, if the checkpoint may be a backup from which the job has gone on before.
 pub fn check_written(duty: &Duty, is_unwatched: impl Fn(&Place) -> bool) -> Result<(), String> {
     let (logged, children) = (duty.earliest(), Children::of(&duty.records));
     let is_doubtful = |place: &Place| is_unwatched(place) && !logged.contains_key(place.path());
     for (place, length) in duty.written.iter().filter(|(place, _)| is_doubtful(place)) {
         let (path, then) = (place.path(), length.bytes);
         let now = match length_of(path)? {
-            Length::Is(now) if now < then || now > then && length.is_own && !children.have_left(path) => {
+            Length::Is(now)
+                if now < then
+                    || now > then
+                        && (length.is_own || duty.may_be_backup && length.version.is_some())
+                        && !children.have_left(path) =>
+            {
                 Some(now)
             }
             Length::Missing if then > 0 || matches!(look(path), Ok(None)) => None,

@@ -33,9 +33,8 @@ pub fn threat_to(duty: &Duty, users: &Users, path: &Path, now: &Metadata) -> Opt
     let is_its = |it: &&Burst| {
         it.found.birth.may_be(birth_of(now)) || it.place.path() == path && !names::is_posix(path)
     };
-    let is_over = |it: &Burst| {
-        !it.bytes.is_empty() && it.place.disks == Some(duty.disks) && !users.may_have_writer(path)
-    };
+    let is_over =
+        |it: &Burst| it.writes && it.place.disks == Some(duty.disks) && !users.may_have_writer(path);
     let threat = |it: &Burst| if duty.silent.contains(&it.id) { Threat::Silent } else { Threat::Dead };
     duty.in_flight.iter().filter(is_its).filter(|it| now.is_file() && !is_over(it)).map(threat).max()
 }

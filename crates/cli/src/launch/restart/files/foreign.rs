@@ -1,304 +1,301 @@
 //! Whether another program has written to a file that going back would change or remove.
 //!
-//! Why it is safe. Every write sets its file's time of change, which no program can set back. The job looks at that before each of
-//! its own changes and after each write, and the log has all that it saw as [bursts](Burst). So a time that is later than any which
-//! the job has left, and which no burst under way can have set, is another program's. That is no write if the length and the time of
-//! modification are ones that the job knows, as after a rename. An earlier time means only that a lost machine's writes are lost too.
-//!
-//! A write that comes during one of the job's calls, or after the last on a machine that is then lost, hides behind that call's time.
-//! Two programs that write at once without a lock keep to their own bytes, so all outside the bursts' ranges must be as it was.
-//! With a lock or by appending they may reach the same bytes, and then the last write has checksums.
+//! Why it is safe. Going back changes only pages that the [tally](lockclock_protocol::restart::tally) explains, and only in a file whose
+//! length it explains. Every page is checked before any file is changed, and again just before its own change. Nothing passes without
+//! a [`Proof`], and the files' [times](super::lives) can only add refusals.
 
-use super::names::is_posix;
+use super::lives::{Life, Lives};
+use super::pages::{read_padded, runs_of};
+use super::stamp_of;
+use super::stash::MAX_RUN_BYTES;
 use super::survey::Duty;
-use super::{birth_of, look, stash, versions};
-use lockclock_protocol::restart::{Birth, Burst, BurstEnd, ExactWrite, OldBytes, Record, Stamp, Was};
+use super::tallies::{SYNC_GAP, Tally};
+use super::traits::open_anyhow;
+use lockclock_protocol::restart::tally::{self, Account, Caches, PAGE_BYTES, Time};
+use lockclock_protocol::restart::{Birth, Stamp, Was};
 use rangemap::RangeSet;
-use rustix::fs::{SeekFrom, seek};
-use rustix::io::Errno;
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{File, Metadata};
-use std::io::{self, ErrorKind};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-/// A write that is cut short, or that a lost machine had flushed only in part, has changed whole pages.
-const PAGE_BYTES: u64 = 4 << 10;
-/// The most that is read at once.
-const READ_BYTES: u64 = 256 * PAGE_BYTES;
-
-pub fn stamp_of(status: &Metadata) -> Stamp {
-    let (modified, changed) = (status.modified().expect("Linux has it"), versions::stamp_of(status).1);
-    Stamp { birth: birth_of(status), length: status.len(), modified, changed }
+/// Why going back takes nothing from another program under one name.
+#[derive(Debug)]
+enum Proof {
+    NoFile,
+    /// The job has made it, and has never written to it.
+    Unwritten,
+    /// The tally explains its length and each page.
+    Tallied,
+    /// Each page is explained, or is as an earlier attempt to go back has left it.
+    PartlyPutBack,
+    /// The job has made it, and the power failed within a moment of its last change. The tally's last entries were lost then.
+    PowerCut,
 }
 
-/// Cuts some bytes wherever their offset is a multiple of `step`.
-fn cut(bytes: &Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> + use<> {
-    let Range { start, end } = *bytes;
-    let parts =
-        (start / step..end.div_ceil(step)).map(move |it| start.max(it * step)..end.min((it + 1) * step));
-    parts.filter(|it| !it.is_empty())
+/// What another program has done to a file, as in "has written to it".
+type Deed = &'static str;
+const WRITTEN: Deed = "written to";
+
+/// Judges the files of one duty.
+pub struct Judge<'a> {
+    duty: &'a Duty,
+    lives: Lives<'a>,
+    tally: Tally,
+    /// For a life and a file that may be it. Each was drawn up before going back had changed that file.
+    accounts: RefCell<BTreeMap<(usize, Birth), Rc<Account>>>,
 }
 
-/// So many bytes from this offset on, with zeroes for those beyond the file's end.
-fn read_padded(file: &File, offset: u64, length: u64) -> io::Result<Vec<u8>> {
-    let (mut bytes, mut filled) = (vec![0; length as usize], 0);
-    while let count @ 1.. = file.read_at(&mut bytes[filled..], offset + filled as u64)? {
-        filled += count;
-    }
-    Ok(bytes)
+fn time_of(time: Time) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(time)
 }
 
-/// A checksum for each page's part of these `bytes` of a file, which `source` has from `start` on.
-pub fn page_checksums(source: &File, start: u64, bytes: &Range<u64>) -> io::Result<Vec<u32>> {
-    let mut checksums = Vec::new();
-    for run in cut(bytes, READ_BYTES) {
-        let read = read_padded(source, start + (run.start - bytes.start), run.end - run.start)?;
-        let within = |page: Range<u64>| (page.start - run.start) as usize..(page.end - run.start) as usize;
-        checksums.extend(cut(&run, PAGE_BYTES).map(|page| crc32fast::hash(&read[within(page)])));
-    }
-    Ok(checksums)
-}
-
-/// What the job has done to one file.
-struct History<'a> {
-    birth: Birth,
-    /// Its length when the job first saw it.
-    first_length: u64,
-    /// The latest time of change that a call of the job's has left, and the most bytes that it had with that time.
-    latest: (SystemTime, u64),
-    /// The most that it has been seen to have.
-    longest: u64,
-    written: RangeSet<u64>,
-    /// The bursts whose ends the log lacks.
-    endless: Vec<&'a Burst>,
-}
-
-/// What the records so far account for.
-struct Ledger<'a> {
-    /// By inode. A file that is given the inode of one that is gone takes its place.
-    files: BTreeMap<u64, History<'a>>,
-    /// The lengths and times that files had at the checkpoint, or that the job has given them. A backup has no more than these.
-    stamps: BTreeSet<(u64, SystemTime)>,
-    /// The names that have had a burst without an end, each with its file. Machines need not agree on inodes.
-    endless: BTreeMap<&'a Path, Birth>,
-}
-
-impl<'a> Ledger<'a> {
-    fn history(&self, stamp: &Stamp) -> Option<&History<'a>> {
-        self.files.get(&stamp.birth.inode).filter(|it| it.birth.may_be(stamp.birth))
+impl<'a> Judge<'a> {
+    pub fn new(duty: &'a Duty) -> Result<Self, String> {
+        let tally = Tally::read(&duty.records, duty.is_resumed)
+            .map_err(|error| format!("the tally of the job's writes cannot be read: {error}"))?;
+        Ok(Self { duty, lives: Lives::of(duty), tally, accounts: RefCell::default() })
     }
 
-    /// Whether a file is as the job has left it. An empty one has nothing to lose.
-    fn is_as_left(&self, path: &Path, now: &Stamp) -> bool {
-        let is_no_later = |it: &History| {
-            // Other kinds may set the time when the file is closed or its cache is flushed.
-            (now.changed, now.length) <= (it.latest.0, it.longest)
-                || now.length <= it.longest && !is_posix(path)
-        };
-        let is_copied = |&(length, time): &(u64, SystemTime)| {
-            length == now.length && versions::times_of_copies(time).contains(&now.modified)
-        };
-        now.length == 0
-            || self.stamps.range((now.length, now.modified)..).next().is_some_and(is_copied)
-            || self.history(now).is_some_and(is_no_later)
-            || self.history(now).is_none() && !is_posix(path) && self.files.values().any(is_no_later)
-    }
-
-    fn is_being_written(&self, path: &Path, now: &Stamp) -> bool {
-        self.history(now).is_some_and(|it| !it.endless.is_empty())
-            || self.endless.contains_key(path) && !is_posix(path)
-    }
-
-    /// Takes in a file that the job has seen, and tells whether that is accounted for.
-    fn note_sight(&mut self, path: &'a Path, found: &Stamp) -> bool {
-        let is_known = self.is_as_left(path, found) || self.is_being_written(path, found);
-        if self.history(found).is_none() {
-            let (latest, written, endless) = ((SystemTime::UNIX_EPOCH, 0), RangeSet::new(), Vec::new());
-            let history = History {
-                birth: found.birth,
-                first_length: found.length,
-                latest,
-                longest: found.length,
-                written,
-                endless,
-            };
-            self.files.insert(found.birth.inode, history);
-        }
-        self.stamps.insert((found.length, found.modified));
-        is_known
-    }
-
-    /// To follow the sight of its file.
-    fn note_burst(&mut self, burst: &'a Burst, end: Option<&BurstEnd>) {
-        let history = self.files.get_mut(&burst.found.birth.inode).expect("it has been sighted");
-        let Some(end) = end else {
-            history.written.extend(Some(burst.bytes.clone()).filter(|it| !it.is_empty()));
-            history.endless.push(burst);
-            self.endless.insert(burst.place.path(), burst.found.birth);
-            return;
-        };
-        history.written.extend(end.bytes.iter().cloned());
-        history.longest =
-            end.bytes.iter().map(|it| it.end).fold(history.longest.max(end.left.length), u64::max);
-        history.latest = history.latest.max((end.left.changed, end.left.length));
-        self.stamps.insert((end.left.length, end.left.modified));
-    }
-
-    /// Whether the bursts that have no end can have made a file what it is.
-    fn may_have_been_written(&self, path: &Path, file: &File, now: &Stamp) -> io::Result<bool> {
-        match self.history(now).map_or(&[][..], |it| &it.endless) {
-            [Burst { found, exact: Some(ExactWrite { bytes, pages }), .. }]
-                if is_last(self.history(now), found) =>
-            {
-                let is_either = |(now, pair): (u32, &[u32; 2])| pair.contains(&now);
-                Ok(now.length <= found.length.max(bytes.end)
-                    && page_checksums(file, bytes.start, bytes)?.into_iter().zip(pages).all(is_either))
-            }
-            _ => Ok(self.is_being_written(path, now)),
-        }
-    }
-}
-
-/// Whether no burst has left a file with a later time than this, or longer.
-fn is_last(history: Option<&History>, found: &Stamp) -> bool {
-    history.is_some_and(|it| it.latest <= (found.changed, found.length))
-}
-
-/// Whether these bytes of a file are all zero.
-pub fn is_blank(file: &File, mut bytes: Range<u64>) -> io::Result<bool> {
-    while !bytes.is_empty() {
-        bytes.start = match seek(file, SeekFrom::Data(bytes.start)) {
-            Err(Errno::NXIO) => break,
-            start => start?,
-        };
-        let length = READ_BYTES.min(bytes.end.saturating_sub(bytes.start));
-        if read_padded(file, bytes.start, length)?.iter().any(|&byte| byte != 0) {
-            return Ok(false);
-        }
-        bytes.start += length;
-    }
-    Ok(true)
-}
-
-/// Whether all that the job has not written is as it was, where going back would cut it off or put these `pieces` over it.
-fn is_rest_unchanged(
-    file: &File,
-    now: &Stamp,
-    history: &History,
-    pieces: &[(u64, &OldBytes)],
-) -> io::Result<bool> {
-    for gap in history.written.gaps(&(history.first_length.min(now.length)..now.length)) {
-        if !is_blank(file, gap)? {
-            return Ok(false);
-        }
-    }
-    for &(offset, old) in pieces {
-        let gaps = Vec::from_iter(history.written.gaps(&(offset..offset + old.length())));
-        let old = if gaps.is_empty() { continue } else { stash::load(old)? };
-        for gap in gaps {
-            let old = &old[(gap.start - offset) as usize..(gap.end - offset) as usize];
-            if read_padded(file, gap.start, gap.end - gap.start)? != old {
-                return Ok(false);
+    /// Fails if going back would erase what another program has written.
+    pub fn check(&self) -> Result<(), String> {
+        let (mut at_stake, earliest) = (self.duty.rewritten(), self.duty.earliest());
+        at_stake.extend(earliest.into_iter().filter(|it| !matches!(it.1, Was::File(..))).map(|it| it.0));
+        for path in at_stake {
+            let name = self.duty.wings.public(path);
+            let verdict =
+                if self.duty.is_begun { self.prove_again(path, 0..u64::MAX) } else { self.prove(path) };
+            match (
+                verdict.map_err(|error| format!("{} cannot be read: {error}", name.display()))?,
+                &self.tally.missing,
+            ) {
+                (Ok(proof), _) => tracing::debug!(?path, ?proof, "it may be put back"),
+                (Err(deed), missing) => {
+                    let doubt = missing.as_ref().map(|it| {
+                        format!(", or {}, which tells the job's own writes, is gone", it.display())
+                    });
+                    return Err(format!(
+                        "another program has {deed} {} since then, and going back would erase that{}; the files are left as they are",
+                        name.display(),
+                        doubt.unwrap_or_default()
+                    ));
+                }
             }
         }
+        Ok(())
     }
-    Ok(true)
-}
 
-fn refusal(path: &Path) -> String {
-    format!(
-        "another program has written to {} since then, and going back would erase that; the files are left as they are",
-        path.display()
-    )
-}
+    /// To be called just before going back changes these bytes of whatever file has this name.
+    pub fn check_again(&self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
+        match if self.duty.is_trusted { return Ok(()) } else { self.prove_again(path, bytes)? } {
+            Ok(_) => Ok(()),
+            Err(deed) => Err(io::Error::other(format!("another program has {deed} it meanwhile"))),
+        }
+    }
 
-/// Goes through the records. Fails if the job has found a file changed that is `at_stake`.
-fn audit<'a>(duty: &'a Duty, at_stake: &BTreeSet<&Path>) -> Result<Ledger<'a>, String> {
-    let stamp = |was: &Was| {
-        let Was::File(length, traits) = was else { return None };
-        let (seconds, nanoseconds) =
-            (Duration::from_secs(traits.modified.0.unsigned_abs()), traits.modified.1 as u64);
-        let time = if traits.modified.0 < 0 {
-            SystemTime::UNIX_EPOCH - seconds
-        } else {
-            SystemTime::UNIX_EPOCH + seconds
-        };
-        Some((*length, time + Duration::from_nanos(nanoseconds)))
-    };
-    let stamps = duty.earliest().into_values().filter_map(stamp).collect();
-    let mut ledger = Ledger { files: BTreeMap::new(), stamps, endless: BTreeMap::new() };
-    let ends = duty
-        .records
-        .iter()
-        .filter_map(|it| if let Record::Wrote(end) = it { Some((end.id, &**end)) } else { None });
-    let ends = BTreeMap::from_iter(ends);
-    for record in &duty.records {
-        let (place, found) = match record {
-            Record::Found(place, found) => (place, found),
-            Record::Writing(burst) => (&burst.place, &burst.found),
-            _ => continue,
-        };
-        if !ledger.note_sight(place.path(), found) && at_stake.contains(place.path()) {
-            return Err(refusal(place.path()));
-        }
-        if let Record::Writing(burst) = record {
-            ledger.note_burst(burst, ends.get(&burst.id).copied());
-        }
-    }
-    Ok(ledger)
-}
-
-/// Fails if going back would erase what another program has written. The files of a job that `is_resumed` may be copies.
-pub fn check(duty: &Duty, is_resumed: bool) -> Result<(), String> {
-    let mut at_stake = duty.rewritten();
-    at_stake.extend(duty.earliest().into_iter().filter(|it| !matches!(it.1, Was::File(..))).map(|it| it.0));
-    let ledger = audit(duty, &at_stake)?;
-    // A piece counts only while its file has kept its name.
-    let mut pieces = BTreeMap::<_, Vec<_>>::new();
-    for record in &duty.records {
-        if let Record::Bytes(place, offset, bytes, inode) = record {
-            pieces.entry((place.path(), *inode)).or_default().push((*offset, bytes));
-        }
-    }
-    for record in &duty.records {
-        if let Record::Vacated { place, birth, .. } = record {
-            pieces.remove(&(place.path(), birth.inode));
-        }
-    }
-    let is_jobs = |path: &Path| {
-        if look(path)?.is_none_or(|it| !it.is_file()) {
-            return Ok(true);
-        }
+    fn prove(&self, path: &Path) -> io::Result<Result<Proof, Deed>> {
+        let mut verdict = Err(WRITTEN);
         // Opening it makes a file server's client ask for the present time and length.
-        let file = File::open(path)?;
-        let mut now = stamp_of(&file.metadata()?);
-        if is_resumed
-            && ledger.history(&now).is_none()
-            && let Some(&original) = ledger.endless.get(path)
-        {
-            now.birth = original;
+        if let Some(file) = open_anyhow(path)? {
+            let now = stamp_of(&file.metadata()?);
+            if now.length == 0 && self.lives.may_be_unwritten(path, now.birth) {
+                verdict = Ok(Proof::Unwritten);
+            } else if now.length > 0 {
+                verdict = Err("added to");
+            }
+            for (rank, life) in self.lives.named(path, now.birth).enumerate() {
+                if verdict.is_err() {
+                    let its = self.prove_as(life, path, &file, &now)?;
+                    verdict = if rank == 0 || its.is_ok() { its } else { verdict };
+                }
+            }
+        } else {
+            verdict = Ok(Proof::NoFile);
         }
-        let pieces = pieces.get(&(path, now.birth.inode)).map_or(&[][..], Vec::as_slice);
-        let ranges = ledger.history(&now).filter(|_| now.length > 0 && is_posix(path));
-        Ok((ledger.is_as_left(path, &now) || ledger.may_have_been_written(path, &file, &now)?)
-            && ranges.map_or(Ok(true), |history| is_rest_unchanged(&file, &now, history, pieces))?)
-    };
-    for path in at_stake {
-        let verdict = is_jobs(path).or_else(|error: io::Error| match (error.kind(), look(path)) {
-            // The program has closed the file, or a directory on the way.
-            (ErrorKind::PermissionDenied, now) => Ok(now
-                .ok()
-                .flatten()
-                .map(|it| stamp_of(&it))
-                .is_none_or(|now| ledger.is_as_left(path, &now) || ledger.is_being_written(path, &now))),
-            _ => Err(format!("{} cannot be read: {error}", path.display())),
-        })?;
-        if !verdict {
-            return Err(refusal(path));
+        Ok(verdict
+            .and_then(|proof| if self.lives.disturbed.contains(path) { Err(WRITTEN) } else { Ok(proof) }))
+    }
+
+    /// For a file that is taken for this life's.
+    fn prove_as(
+        &self,
+        index: usize,
+        path: &Path,
+        file: &File,
+        now: &Stamp,
+    ) -> io::Result<Result<Proof, Deed>> {
+        let (life, account) = (&self.lives.all[index], self.account(index, file, now)?);
+        // A later run from the same backup may have changed any page, and that would hide behind a burst without an end.
+        let is_before = |deed: &tally::Deed| deed.end.is_some_and(|it| now.modified <= time_of(it.0));
+        let may_be_later =
+            life.is_being_written && (!self.duty.may_be_backup || self.deeds(life).any(is_before));
+        let has_its_time = may_be_later || self.lives.is_as_left(index, path, now);
+        let mut bytes = &life.logged(&(0..u64::MAX), false) | &life.data_at_stake(file, &(0..now.length))?;
+        bytes.extend(account.pages().map(|page| page * PAGE_BYTES..(page + 1) * PAGE_BYTES));
+        let explains = |page, then: &[u8], now: &[u8]| account.explain(page, then, now).is_some();
+        let deed = if !account.explains_length(life.first_length, now.length) {
+            if now.length > account.longest(life.first_length) { "added to" } else { "cut or replaced" }
+        } else if has_its_time && unexplained(life, file, bytes, explains)?.is_empty() {
+            return Ok(Ok(Proof::Tallied));
+        } else {
+            WRITTEN
+        };
+        Ok(if has_its_time && self.has_lost_entries(life, now) { Ok(Proof::PowerCut) } else { Err(deed) })
+    }
+
+    /// Going back may have begun on it. So its name may be any life's, and its length and times tell nothing.
+    fn prove_again(&self, path: &Path, bytes: Range<u64>) -> io::Result<Result<Proof, Deed>> {
+        let Some(file) = open_anyhow(path)? else { return Ok(Ok(Proof::NoFile)) };
+        let now = stamp_of(&file.metadata()?);
+        let (bytes, mut bearers) = (bytes.start..bytes.end.min(now.length), self.lives.bearers(path));
+        let mut left = None::<RangeSet<u64>>;
+        for index in self.lives.named(path, now.birth).chain(bearers.next()).chain(bearers.rev()) {
+            let (life, account) = (&self.lives.all[index], self.account(index, &file, &now)?);
+            if self.may_have_lost_entries(life) {
+                return Ok(Ok(Proof::PowerCut));
+            }
+            // A file that is made anew has its length before its bytes.
+            let is_remade = |now: &[u8]| life.was_vacated && now.iter().all(|&it| it == 0);
+            let explains = |page, then: &[u8], now: &[u8]| {
+                then == now || is_remade(now) || account.explain(page, then, now).is_some()
+            };
+            let bytes = left.map_or_else(
+                || life.data_at_stake(&file, &bytes).map(|it| &it | &life.logged(&bytes, false)),
+                Ok,
+            )?;
+            left = Some(unexplained(life, &file, bytes, explains)?);
+            if left.as_ref().is_some_and(RangeSet::is_empty) {
+                return Ok(Ok(Proof::PartlyPutBack));
+            }
+        }
+        Ok(if now.length == 0 { Ok(Proof::Unwritten) } else { Err(WRITTEN) })
+    }
+
+    fn deeds(&self, life: &Life) -> impl Iterator<Item = &tally::Deed> {
+        life.bursts.iter().filter_map(|it| self.tally.deeds.get(&it.id)).flatten()
+    }
+
+    fn account(&self, life: usize, file: &File, now: &Stamp) -> io::Result<Rc<Account>> {
+        if let Some(account) = self.accounts.borrow().get(&(life, now.birth)) {
+            return Ok(account.clone());
+        }
+        let caches = if self.tally.cut_short.is_some() { Caches::MayBeLost } else { Caches::Kept };
+        let deeds = self.deeds(&self.lives.all[life]).cloned().collect();
+        let account = Rc::new(Account::new(deeds, caches, now.length, |bytes| read_padded(file, bytes))?);
+        self.accounts.borrow_mut().insert((life, now.birth), account.clone());
+        Ok(account)
+    }
+
+    fn may_have_lost_entries(&self, life: &Life) -> bool {
+        self.tally.cut_short.is_some() && life.bursts.iter().any(|it| it.writes && !it.is_synced)
+    }
+
+    /// Whether it may have, and the file's last change came while the job can still have made it.
+    fn has_lost_entries(&self, life: &Life, now: &Stamp) -> bool {
+        let last =
+            life.bursts.iter().map(|it| it.found.changed).chain(self.tally.cut_short.map(time_of)).max();
+        self.may_have_lost_entries(life) && last.is_some_and(|it| now.modified <= it + SYNC_GAP * 2)
+    }
+}
+
+/// The pages with any of these `bytes` for which `explains` fails, given each as it was at the checkpoint and as it is.
+fn unexplained(
+    life: &Life,
+    file: &File,
+    bytes: RangeSet<u64>,
+    explains: impl Fn(u64, &[u8], &[u8]) -> bool,
+) -> io::Result<RangeSet<u64>> {
+    let whole = |it: Range<u64>| it.start - it.start % PAGE_BYTES..it.end.next_multiple_of(PAGE_BYTES);
+    let (pages, mut all) = (RangeSet::from_iter(bytes.into_iter().map(whole)), RangeSet::new());
+    for run in pages.into_iter().flat_map(|it| runs_of(it, MAX_RUN_BYTES)) {
+        let now = read_padded(file, run.clone())?;
+        let then = life.then(&run, &now)?;
+        let pairs = then.chunks(PAGE_BYTES as usize).zip(now.chunks(PAGE_BYTES as usize));
+        let pages =
+            tally::pages_of(&run).zip(pairs).filter(|(page, (then, now))| !explains(page.0, then, now));
+        all.extend(pages.map(|(page, _)| page.1));
+    }
+    Ok(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Aside, Recorder, Undoing, Users, guards::Guards};
+    use super::*;
+    use lockclock_protocol::WorkerId;
+    use lockclock_protocol::restart::{Failure, Peer, Record, UndoLog};
+    use lockclock_sys::warden::{Change, Ending, Source, Writer};
+    use std::fs;
+    use std::os::fd::AsRawFd;
+    use std::os::unix::fs::FileExt;
+
+    /// The duty after a job has written "job" over the start of a file and beyond its end. The log has the tally's entries.
+    fn after_two_writes(path: &Path) -> Duty {
+        fs::write(path, [b'o'; 5000]).unwrap();
+        let (file, mut recorder) = (File::options().write(true).open(path).unwrap(), Recorder::default());
+        let (pid, new, mut records) = (std::process::id(), b"job", Vec::new());
+        let address = new.as_ptr().expose_provenance() as u64;
+        for offset in [0, 3 * PAGE_BYTES] {
+            let source = Source::Memory(Vec::from_iter(Some(address..address + 3)), None);
+            let (writer, change) = (
+                Writer { thread: 0, lock_requests: 0, time: offset, source },
+                Change::Bytes(file.as_raw_fd(), offset..offset + 3),
+            );
+            let (first, slip) = recorder.prepare_burst(Peer::default(), (WorkerId(0), pid), change, &writer);
+            let mut slip = slip.unwrap();
+            slip.sheet = None;
+            let mut entries = slip.enter(pid, writer).unwrap();
+            file.write_all_at(new, offset).unwrap();
+            entries.extend(slip.conclude(Ending { time: offset + 1, count: Some(3), displaced: None }));
+            records.extend([first, recorder.note_entries(path, Ok(entries))].concat());
+        }
+        super::super::stash::remove(&recorder.stashes.take_new());
+        records.retain(|it| !matches!(it, Record::Tally(_)));
+        Duty { records, ..Duty::default() }
+    }
+
+    fn go_back(duty: &Duty) -> bool {
+        let (log, aside) = (UndoLog::default(), Aside::new(0, 0));
+        let users = Users::new(&log, &|_| false);
+        match Undoing::new(duty, &users, &aside).unwrap().run(&log, &mut Guards::default(), || Ok(())) {
+            Err(Failure::Obstacle(what)) if what.contains("another program has written to it meanwhile") => {
+                false
+            }
+            outcome => outcome.map(|_| true).expect("nothing else is in the way"),
         }
     }
-    Ok(())
+
+    #[test]
+    fn a_write_that_follows_the_check_is_not_undone_by_this_attempt_or_the_next() {
+        for offset in [1, 4200, 3 * PAGE_BYTES + 1, 9 * PAGE_BYTES] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().canonicalize().unwrap().join("table");
+            let mut duty = after_two_writes(&path);
+            assert_eq!(Judge::new(&duty).unwrap().check(), Ok(()));
+            File::options().write(true).open(&path).unwrap().write_all_at(b"!", offset).unwrap();
+            assert!(!go_back(&duty));
+            duty.is_begun = true;
+            assert!(
+                Judge::new(&duty).unwrap().check().unwrap_err().contains("another program has written to")
+            );
+            assert_eq!(fs::read(&path).unwrap()[offset as usize], b'!');
+        }
+    }
+
+    #[test]
+    fn an_attempt_that_was_cut_short_is_not_taken_for_another_program() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().canonicalize().unwrap().join("table");
+        let duty = Duty { is_begun: true, ..after_two_writes(&path) };
+        File::options().write(true).open(&path).unwrap().write_all_at(b"ooo", 0).unwrap();
+        for _ in 0..2 {
+            assert_eq!(Judge::new(&duty).unwrap().check(), Ok(()));
+            assert!(go_back(&duty));
+            assert_eq!(fs::read(&path).unwrap(), [b'o'; 5000]);
+        }
+    }
 }

@@ -4,7 +4,6 @@
 //! To go back, a `survey` gives each file to one machine, which makes its `checks` and only then does the `undoing`.
 
 mod aliases;
-mod appends;
 mod aside;
 pub mod caches;
 mod checks;
@@ -18,11 +17,13 @@ pub mod guards;
 pub mod inodes;
 mod inputs;
 mod links;
+mod lives;
 pub mod locks;
 pub mod looks;
 mod names;
 mod own;
 mod owners;
+mod pages;
 pub mod premises;
 mod recorder;
 pub mod restorers;
@@ -30,9 +31,11 @@ mod room;
 pub mod sections;
 pub mod sight;
 pub mod silence;
+pub mod slips;
 pub mod stash;
 mod survey;
 pub mod takings;
+pub mod tallies;
 mod traces;
 mod traits;
 mod uncopied;
@@ -56,7 +59,7 @@ pub use undoing::{Undoing, copies, remove_lock_file};
 pub use users::Users;
 pub use workplaces::{FIRST_DIRECTORY, check_workplaces};
 
-use lockclock_protocol::restart::Birth;
+use lockclock_protocol::restart::{Birth, Stamp};
 use rustix::io::Errno;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -87,4 +90,9 @@ fn may_pass(error: Errno) -> bool {
 
 fn birth_of(status: &fs::Metadata) -> Birth {
     Birth { inode: status.ino(), time: status.created().ok() }
+}
+
+fn stamp_of(status: &fs::Metadata) -> Stamp {
+    let (modified, changed) = (status.modified().expect("Linux has it"), versions::stamp_of(status).1);
+    Stamp { birth: birth_of(status), length: status.len(), modified, changed }
 }

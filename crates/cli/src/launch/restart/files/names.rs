@@ -36,11 +36,16 @@ pub fn is_posix(path: &Path) -> bool {
     is_local(path) || kind_of(path).is_some_and(|kind| SHARED_KINDS[..5].contains(&kind))
 }
 
-/// Whether it is on a kind that keeps writes in a machine's cache, and takes them whenever they come: NFS, SMB or FUSE. The servers of
-/// the others turn away a machine that they have given up.
+/// Whether it is on a kind that takes a machine's calls whenever they come: NFS, SMB or FUSE. The servers of the others turn away a
+/// machine that they have given up.
 pub fn takes_late_writes(path: &Path) -> bool {
     kind_of(path)
         .is_some_and(|kind| [0x6969, 0xff53_4d42, 0xfe53_4d42, libc::FUSE_SUPER_MAGIC].contains(&kind))
+}
+
+/// Whether it is on a kind that other machines may use while this one keeps writes in its cache: a shared one, or FUSE.
+pub fn keeps_writes(path: &Path) -> bool {
+    kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind) || kind == libc::FUSE_SUPER_MAGIC)
 }
 
 /// The kind of the file system that it is on.

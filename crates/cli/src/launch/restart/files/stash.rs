@@ -64,7 +64,7 @@ impl Bin {
     }
 }
 
-fn new_name() -> String {
+pub(super) fn new_name() -> String {
     format!("{STASH_PREFIX}{:016x}", u64::from_le_bytes(lockclock_node::seal::random()))
 }
 
@@ -187,6 +187,11 @@ impl Stashes {
         Ok(())
     }
 
+    /// Takes a file that is to be removed as a stash is.
+    pub(super) fn note_new(&mut self, path: PathBuf) {
+        self.new.push(path);
+    }
+
     pub fn take_new(&mut self) -> Vec<PathBuf> {
         std::mem::take(&mut self.new)
     }
@@ -208,6 +213,20 @@ pub fn load(old: &OldBytes) -> io::Result<Cow<'_, [u8]>> {
             Err(error) => format!("cannot be read ({error})"),
         };
     Err(io::Error::other(format!("{}, which had its old bytes, {why}", stash.display())))
+}
+
+/// All of such a file, if this machine sees it. Once it is gone, any user may make another thing under its name.
+pub(super) fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let file =
+        match rustix::fs::open(path, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::ACCESS) => return Ok(None),
+            file => File::from(file?),
+        };
+    let mut bytes = Vec::new();
+    file.metadata()?
+        .is_file()
+        .then(|| io::Read::read_to_end(&mut &file, &mut bytes).map(|_| bytes))
+        .transpose()
 }
 
 /// Removes those that this machine sees. Each has a name of its own.

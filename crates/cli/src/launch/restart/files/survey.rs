@@ -49,6 +49,11 @@ pub struct Duty {
     pub written: Lengths,
     /// Whether an earlier attempt to go back may have changed its files.
     pub(super) is_begun: bool,
+    /// Whether it is of a job that `--resume` goes on with, whose files may have been copied since.
+    pub is_resumed: bool,
+    /// Whether the user then vouches for them, and whether the job [may have gone on](super::tallies::is_latest) from this log before.
+    pub is_trusted: bool,
+    pub may_be_backup: bool,
     /// The disks of its machine.
     pub(super) disks: u64,
     /// The bursts that lost machines may still be in.
@@ -77,11 +82,11 @@ impl Duty {
 
     /// The files whose contents the job may have changed. It has changed only the mode or the time of the others.
     pub(super) fn rewritten(&self) -> BTreeSet<&Path> {
-        use Record::{Appended, Bytes, Grown, Moved, Uncopied};
-        let of_contents = self
-            .records
-            .iter()
-            .filter(|it| matches!(it, Bytes(..) | Grown(_) | Appended { .. } | Moved(..) | Uncopied(..)));
+        use Record::{Bytes, Grown, Moved, Uncopied, Writing};
+        let of_contents = self.records.iter().filter(|it| {
+            matches!(it, Bytes(..) | Grown(_) | Moved(..) | Uncopied(..))
+                || matches!(it, Writing(it) if it.writes)
+        });
         of_contents.filter_map(Record::place).map(Place::path).collect()
     }
 
@@ -233,9 +238,13 @@ impl Survey {
             }
         }
         let is_own = |record: &&Record| {
-            record
-                .place()
-                .map_or(matches!(record, Record::Childs(..) | Record::Filled(_)), |it| own.contains(it))
+            record.place().map_or(
+                matches!(
+                    record,
+                    Record::Childs(..) | Record::Filled(_) | Record::Tally(_) | Record::Tallied(..)
+                ),
+                |it| own.contains(it),
+            )
         };
         duty.records = undo.outstanding().filter(is_own).cloned().collect();
         duty.is_begun = undo.outstanding().any(|it| matches!(it, Record::Undoing));
@@ -249,7 +258,7 @@ impl Survey {
             .map(|it| it.id)
             .collect();
         // A dead machine's bytes may still be on their way to a server, but no mode or time is.
-        duty.in_flight.retain(|it| !it.bytes.is_empty() || duty.silent.contains(&it.id));
+        duty.in_flight.retain(|it| it.writes || duty.silent.contains(&it.id));
         Ok(duty)
     }
 

@@ -9,7 +9,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, lchown};
 use std::path::Path;
 
 /// How the names of the extended attributes begin that a user may set. The others are the system's to keep.
@@ -25,6 +25,33 @@ pub fn read(path: &Path, status: &Metadata) -> io::Result<Traits> {
         modified: (status.mtime(), status.mtime_nsec()),
         attributes: attributes(path)?,
     })
+}
+
+/// Opens the file under a name for reading, if one is there. If the program has closed it or a directory on the way to its owner, that
+/// is open for a moment.
+pub fn open_anyhow(path: &Path) -> io::Result<Option<fs::File>> {
+    let open = || {
+        let open =
+            |_| fs::File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path);
+        super::look(path)?.filter(Metadata::is_file).map(open).transpose()
+    };
+    let mut opened = Vec::new();
+    let outcome = open().or_else(|error| {
+        if error.kind() != ErrorKind::PermissionDenied {
+            return Err(error);
+        }
+        for part in Vec::from_iter(path.ancestors()).into_iter().rev() {
+            let Ok(status) = fs::symlink_metadata(part) else { break };
+            let right = if status.is_dir() { libc::S_IXUSR } else { libc::S_IRUSR };
+            if status.mode() & right == 0
+                && fs::set_permissions(part, Permissions::from_mode(status.mode() | right)).is_ok()
+            {
+                opened.push((part, status.permissions()));
+            }
+        }
+        open()
+    });
+    opened.into_iter().rev().try_for_each(|(part, mode)| fs::set_permissions(part, mode)).and(outcome)
 }
 
 fn attributes(path: &Path) -> io::Result<BTreeMap<OsString, ByteBuf>> {

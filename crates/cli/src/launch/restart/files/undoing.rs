@@ -6,14 +6,18 @@
 use super::aside::Aside;
 use super::children::Children;
 use super::fences::{self, Replacement, Threat};
+use super::foreign::Judge;
 use super::guards::{Guards, Wanted};
 use super::owners::Owners;
+use super::pages::{data_in, read_padded};
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
-use super::{birth_of, foreign, look, make_private_directory, may_pass, stash, traits};
+use super::{birth_of, look, make_private_directory, may_pass, stash, traits};
+use lockclock_protocol::restart::tally::PAGE_BYTES;
 use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
+use rangemap::RangeSet;
 use rustix::fs::{Access, SeekFrom, seek};
 use rustix::io::Errno;
 use std::cell::{Cell, RefCell};
@@ -33,6 +37,7 @@ pub struct Undoing<'a> {
     duty: &'a Duty,
     users: &'a Users<'a>,
     aside: &'a Aside,
+    judge: Judge<'a>,
     earliest: BTreeMap<&'a Path, &'a Was>,
     rewritten: BTreeSet<&'a Path>,
     children: Children<'a>,
@@ -46,13 +51,14 @@ pub struct Undoing<'a> {
 }
 
 impl<'a> Undoing<'a> {
-    pub fn new(duty: &'a Duty, users: &'a Users, aside: &'a Aside) -> Self {
+    pub fn new(duty: &'a Duty, users: &'a Users, aside: &'a Aside) -> Result<Self, String> {
         let (children, owners) = (Children::of(&duty.records), Owners::of(&duty.records));
         let (earliest, rewritten) = (duty.earliest(), &duty.rewritten() | &removed_from_moved(duty));
-        Self {
+        Ok(Self {
             duty,
             users,
             aside,
+            judge: Judge::new(duty)?,
             earliest,
             rewritten,
             children,
@@ -60,7 +66,7 @@ impl<'a> Undoing<'a> {
             error: Cell::new(None),
             is_repeated: Cell::new(duty.is_begun),
             lock_files: RefCell::default(),
-        }
+        })
     }
 
     /// Those that are to be [removed](remove_lock_file) once the wings are empty.
@@ -179,6 +185,8 @@ impl<'a> Undoing<'a> {
     fn undo_renames(&self, put_back: PutBack) -> Result<(), Failure> {
         let (Self { duty, earliest, owners, .. }, is_uncopied) =
             (self, uncopied::may_have_any(&self.duty.uncopied));
+        let is_uncopied =
+            |path: &Path| is_uncopied(path) || self.judge.check_again(path, 0..u64::MAX).is_err();
         for record in duty.records.iter().rev() {
             if let Record::Moved(from, birth, to) = record {
                 put_back(from.path(), &|from| {
@@ -229,6 +237,9 @@ impl<'a> Undoing<'a> {
         {
             put_back(path, &|path| self.aside.take(path, &|it| self.is_childs(it), &self.duty.wings))?;
         }
+        if !matches!(was, Was::File(..)) {
+            put_back(path, &|path| self.judge.check_again(path, 0..u64::MAX))?;
+        }
         put_back(path, &|path| match clear(path, was) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && matches!(was, Was::Nothing) => {
                 Ok(())
@@ -265,19 +276,25 @@ impl<'a> Undoing<'a> {
                 Ok(())
             })?;
         }
-        for record in self.duty.records.iter().rev() {
-            if let Record::Bytes(place, offset, bytes, _) = record
-                && let Some(length) = lengths.get(place.path())
+        // The earliest piece counts, under whichever of a file's names. No other is written, since the judge would not know it.
+        let filled = RefCell::new(BTreeMap::<_, RangeSet<u64>>::new());
+        for record in &self.duty.records {
+            if let Record::Bytes(place, offset, old, _) = record
+                && let Some(&length) = lengths.get(place.path()).filter(|it| offset < it)
             {
                 put_back(place.path(), &|path| {
-                    if let OldBytes::Zeroes(count) = bytes
-                        && foreign::is_blank(&File::open(path)?, *offset..offset + count)?
-                    {
-                        return Ok(());
+                    let (now, bytes) = (fs::metadata(path)?, *offset..length.min(offset + old.length()));
+                    let mut filled = filled.borrow_mut();
+                    let filled = filled.entry((now.dev(), now.ino())).or_default();
+                    let is_hole = matches!(old, OldBytes::Zeroes(_))
+                        && data_in(&File::open(path)?, bytes.clone())?.is_empty();
+                    for gap in filled.gaps(&bytes).filter(|_| !is_hole) {
+                        let part =
+                            &stash::load(old)?[(gap.start - offset) as usize..(gap.end - offset) as usize];
+                        self.refill(path, gap.start, part, length)?;
                     }
-                    let bytes = stash::load(bytes)?;
-                    let bytes = &bytes[..bytes.len().min(length.saturating_sub(*offset) as usize)];
-                    refill(path, *offset, bytes, &self.owners, self.is_repeated.get())
+                    filled.insert(bytes);
+                    Ok(())
                 })?;
             }
         }
@@ -286,6 +303,24 @@ impl<'a> Undoing<'a> {
             .into_inner()
             .into_iter()
             .try_for_each(|path| put_back(path, &|path| File::open(path)?.sync_all()))
+    }
+
+    /// Writes only what differs: a file that was only renamed, or that the program failed to open, may be another user's. But what an
+    /// earlier attempt may have written is written again where that is allowed, since its sync may have failed.
+    fn refill(&self, path: &Path, offset: u64, bytes: &[u8], length: u64) -> io::Result<()> {
+        let (file, mut end) = (File::open(path)?, offset + bytes.len() as u64);
+        if read_padded(&file, offset..end)? == bytes
+            && (!self.is_repeated.get() || rustix::fs::access(path, Access::WRITE_OK).is_err())
+        {
+            return Ok(());
+        }
+        // A page is all the job's or all the checkpoint's.
+        if end == length {
+            end = end.next_multiple_of(PAGE_BYTES).min(file.metadata()?.len()).max(end);
+        }
+        let padded = [bytes, &vec![0; (end - offset) as usize - bytes.len()]].concat();
+        let file = open_to_write(path, &self.owners)?;
+        self.judge.check_again(path, offset..end).and_then(|()| file.write_all_at(&padded, offset))
     }
 
     /// The lengths that those of the files had which are `chosen` and are there. Of a file's two names, the one that was logged
@@ -313,17 +348,21 @@ impl<'a> Undoing<'a> {
     /// Cuts off what the job has added to old files.
     fn cut(&self, put_back: PutBack) -> Result<(), Failure> {
         for (path, length) in self.old_lengths(put_back, |path| self.rewritten.contains(path))? {
-            put_back(path, &|path| self.shorten(path, length))?;
+            self.shorten(put_back, path, length)?;
         }
         Ok(())
     }
 
-    fn shorten(&self, path: &Path, length: u64) -> io::Result<()> {
-        if fs::metadata(path)?.len() > length {
-            lend(path, Access::WRITE_OK)?;
-            open_to_write(path, &self.owners)?.set_len(length)?;
-        }
-        Ok(())
+    fn shorten(&self, put_back: PutBack, path: &Path, length: u64) -> Result<(), Failure> {
+        // Checking may outlast the lease.
+        put_back(path, &|path| self.judge.check_again(path, length..u64::MAX))?;
+        put_back(path, &|path| {
+            if fs::metadata(path)?.len() > length {
+                lend(path, Access::WRITE_OK)?;
+                open_to_write(path, &self.owners)?.set_len(length)?;
+            }
+            Ok(())
+        })
     }
 
     /// Removes what the job has made, but only empties a file that [another program uses](super::users).
@@ -352,7 +391,7 @@ impl<'a> Undoing<'a> {
                 // An HDF5 file is its own guard. Left there empty for a mere reader, it would pass for finished work.
                 let may_be_awaited = was_guard && (now.len() == 0 || awaited.contains(&now.ino()));
                 if was_guard {
-                    put_back(path, &|path| self.shorten(path, 0))?;
+                    self.shorten(put_back, path, 0)?;
                     if may_be_awaited && !self.duty.wings.is_empty() && !self.is_in_new_directory(path) {
                         self.lock_files.borrow_mut().insert(path.into());
                         continue;
@@ -360,7 +399,9 @@ impl<'a> Undoing<'a> {
                     guards.release(path);
                 }
                 if self.users.has_other(path, &now, may_be_awaited) {
-                    put_back(path, &|path| if was_guard { Ok(()) } else { self.shorten(path, 0) })?;
+                    if !was_guard {
+                        self.shorten(put_back, path, 0)?;
+                    }
                     emptied.extend((!was_guard).then_some(path));
                     continue;
                 }
@@ -539,18 +580,6 @@ fn remake(path: &Path, was: &Was, is_rewritten: bool, owners: &Owners) -> io::Re
 fn open_to_write(path: &Path, owners: &Owners) -> io::Result<File> {
     let file = OpenOptions::new().write(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
     owners.check(path, &file.metadata()?).map(|()| file)
-}
-
-/// Writes only what differs: a file that was only renamed, or that the program failed to open, may be another user's. But what an
-/// earlier attempt `may_have_written` is written again where that is allowed, since its sync may have failed.
-fn refill(path: &Path, offset: u64, bytes: &[u8], owners: &Owners, may_have_written: bool) -> io::Result<()> {
-    let mut now = vec![0; bytes.len()];
-    let is_same =
-        File::open(path).and_then(|file| file.read_exact_at(&mut now, offset)).is_ok() && now == bytes;
-    if is_same && (!may_have_written || rustix::fs::access(path, Access::WRITE_OK).is_err()) {
-        return Ok(());
-    }
-    open_to_write(path, owners)?.write_all_at(bytes, offset)
 }
 
 fn seal(path: &Path, was: &Was) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use super::{Known, Recorder, SavedPieces};
 use crate::launch::restart::files::stash::MAX_RUN_BYTES;
-use crate::launch::restart::files::{birth_of, caches, foreign, look, names, traits};
+use crate::launch::restart::files::{birth_of, caches, look, names, stamp_of, traits};
 use lockclock_protocol::restart::{OldBytes, Place, Record, Was};
 use rustix::fs::{Mode, OFlags, SeekFrom, seek};
 use rustix::io::Errno;
@@ -45,7 +45,7 @@ impl Recorder {
             (self.known.get(path), fs::symlink_metadata(path), self.has_given_up)
         {
             let (place, birth) = (known.place.clone(), birth_of(&it));
-            self.records.extend(it.is_file().then(|| Record::Found(place.clone(), foreign::stamp_of(&it))));
+            self.records.extend(it.is_file().then(|| Record::Found(place.clone(), stamp_of(&it))));
             self.records.push(Record::Vacated { place, birth, has_bytes: it.is_file() && it.len() > 0 });
         }
     }
@@ -90,6 +90,9 @@ impl Recorder {
         } else if !self.known.contains_key(to) {
             self.note_name(to, Was::Nothing);
         }
+        let file =
+            self.known.get(from).filter(|_| !self.has_given_up && !from.is_symlink() && from.is_file());
+        self.records.extend(file.map(|it| Record::Renaming(it.place.clone(), to.into())));
         self.note_filled(to);
         // Even an empty file may be written under its new name, and then come back with those bytes.
         self.let_grow(from);
@@ -229,7 +232,7 @@ impl Recorder {
             length = *its;
             self.inodes.insert(traits.inode);
         }
-        let (pieces, may_grow, appends) = Default::default();
+        let (pieces, may_grow) = Default::default();
         self.known.insert(
             path.into(),
             Known {
@@ -237,8 +240,8 @@ impl Recorder {
                 length,
                 pieces,
                 may_grow,
-                appends,
-                takes_late_writes: names::takes_late_writes(path),
+                is_local: names::is_local(path),
+                keeps_writes: names::keeps_writes(path),
             },
         );
         self.records.push(Record::Name(place, was));

@@ -8,25 +8,24 @@ mod readings;
 mod takings;
 #[cfg(test)]
 mod tests;
+mod writes;
 
 use contents::PIECE_BYTES;
 
-use super::appends::{Account, FLOOD_GAP};
 use super::locks::Locks;
 use super::names::{is_posix, place_of, resolve};
 use super::stash::Stashes;
 use super::uncopied::Roll;
-use super::{birth_of, caches, sight};
+use super::{caches, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Peer, Place, Reading, Record, Version};
+use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
 use lockclock_sys::descriptor::passed_on;
-use lockclock_sys::warden::{Change, Name, Outcome, Writer};
+use lockclock_sys::warden::{Change, Name};
 use rustix::fs::{fstat, tell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -56,10 +55,6 @@ pub struct Recorder {
     /// The inherited files whose offsets have been recorded, by device and inode.
     offsets: BTreeSet<(u64, u64)>,
     code: BTreeSet<OsString>,
-    /// The files for which appends may have been claimed ahead.
-    unsettled: BTreeSet<PathBuf>,
-    /// The one whose claim is on its way to the log.
-    claiming: Option<PathBuf>,
     /// The files that have been read, as they last were then, each with those who have read that.
     read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
     /// As [`to_be_remade`](super::to_be_remade) has given them, and one that the program is about to use as it is.
@@ -82,6 +77,7 @@ pub struct Recorder {
     /// The attempts that have records, and whose outcomes are not yet known.
     pending: BTreeMap<Attempt, Pending>,
     bursts: bursts::Bursts,
+    writes: writes::Writes,
     locks: Locks,
     /// The file whose lock has just been refused.
     pub refused: Option<OsString>,
@@ -114,8 +110,8 @@ struct Known {
     length: u64,
     pieces: rangemap::RangeSet<u64>,
     may_grow: bool,
-    appends: Account,
-    takes_late_writes: bool,
+    is_local: bool,
+    keeps_writes: bool,
 }
 
 /// What has been recorded for one attempt alone. Other calls record it anew, since it may yet be withdrawn.
@@ -128,7 +124,7 @@ struct Pending {
 
 impl Recorder {
     /// How long after a change [`Self::settle`] is due, if no other has come.
-    pub const SETTLING_TIME: Duration = FLOOD_GAP.saturating_mul(2);
+    pub const SETTLING_TIME: Duration = bursts::FLOOD_GAP.saturating_mul(2);
 
     pub fn new(interval: CheckpointId, disks: u64, outputs: &[PathBuf], reruns_children: bool) -> Self {
         Self { interval, disks, outputs: outputs.into(), reruns_children, ..Self::default() }
@@ -188,62 +184,6 @@ impl Recorder {
         self.record(worker, pid, change);
     }
 
-    /// The same for a change to one file. The `writer` is to [tell its outcome](Self::note_outcome).
-    pub fn prepare_burst(
-        &mut self,
-        warden: Peer,
-        worker: WorkerId,
-        pid: u32,
-        change: Change,
-        writer: Writer,
-    ) -> Vec<Record> {
-        let open = |file: &RawFd| {
-            let link = PathBuf::from(format!("/proc/{pid}/fd/{file}"));
-            Some((fs::read_link(&link).ok()?, link))
-        };
-        let named = |name| resolve(pid, name).map(|path| (path.clone(), path));
-        let (file, bytes) = match &change {
-            // It may make the file longer.
-            Change::Bytes(file, bytes) if bytes.is_empty() => (open(file), u64::MAX - 1..u64::MAX),
-            Change::Bytes(file, bytes) | Change::Append(file, bytes) => (open(file), bytes.clone()),
-            Change::Removal(name) => (named(name), bursts::ALL_BYTES),
-            Change::Mode(name) => (named(name), 0..0),
-            _ => (None, 0..0),
-        };
-        let appends = matches!(change, Change::Append(..));
-        self.note_change(worker, pid, change);
-        if let Some((_, source)) = &file {
-            // Other calls may ask for far more than they will write.
-            let is_exact = writer.address.is_some();
-            self.make_room(source, if is_exact { bytes.end - bytes.start } else { 0 });
-        }
-        if let Some((path, source)) = file.filter(|_| !self.has_given_up) {
-            // An open file may have been renamed meanwhile.
-            if source != path {
-                let status = (bytes.start == 0).then(|| fs::metadata(&source).ok()).flatten();
-                self.once_empty
-                    .extend(status.filter(|it| it.len() == 0 && it.nlink() == 1).map(|it| birth_of(&it)));
-                self.save(&path, 0..0);
-            }
-            if let Some(place) = self.known.get(&path).map(|it| it.place.clone()) {
-                let call = bursts::Call { pid, writer, place, source: &source, bytes, appends };
-                self.records.extend(self.bursts.prepare(warden, call));
-            }
-        }
-        // Whoever sees this change may go on to change what the job has read.
-        if self.unsent.is_empty() { self.take_records() } else { self.flush_readings() }
-    }
-
-    /// Whether a write to this open file must leave the machine at once. One that was frozen would send it after the job has gone back.
-    pub fn needs_flush(&self, pid: u32, file: RawFd) -> bool {
-        let path = fs::read_link(format!("/proc/{pid}/fd/{file}"));
-        path.is_ok_and(|path| self.known.get(&path).is_some_and(|it| it.takes_late_writes))
-    }
-
-    pub fn note_outcome(&mut self, pid: u32, thread: i32, outcome: Option<Outcome>) {
-        self.bursts.note_outcome((pid, thread), outcome);
-    }
-
     /// The ends of the bursts whose threads have turned to something else. One that takes turns on many files comes back to each later.
     pub fn end_idle_bursts(&mut self) -> Vec<Record> {
         self.bursts.end(Self::SETTLING_TIME * self.bursts.count().min(MOST_TURNS) as u32)
@@ -276,6 +216,7 @@ impl Recorder {
                     pending.bytes += bytes.length()
                 }
                 Record::Grown(place) if pending.known.contains_key(place.path()) => {}
+                Record::Renaming(..) => {}
                 Record::Vacated { .. } | Record::Found(..) | Record::Moved(..) | Record::Uncopied(..) => {}
                 _ => continue,
             }
@@ -368,29 +309,15 @@ impl Recorder {
         new.iter().filter_map(|path| Some(Record::Code(self.place_of(path.as_ref()), hash(path)?))).collect()
     }
 
-    /// To be called when all members have its last records.
-    pub fn note_logged(&mut self) {
-        if let Some(known) = self.claiming.take().and_then(|path| self.known.get_mut(&path)) {
-            known.appends.note_granted(Instant::now());
-        }
-    }
-
     pub fn is_settled(&self) -> bool {
-        self.unsettled.is_empty() && self.unsent_since.is_none() && !self.bursts.can_end()
+        self.unsent_since.is_none() && !self.bursts.can_end()
     }
 
-    /// The records that give back what has been claimed ahead, and those of reads.
+    /// The ends of its bursts, and the records of reads.
     pub fn settle(&mut self) -> Vec<Record> {
         self.unsent_since = None;
-        let give_back = |path: PathBuf| {
-            let known = self.known.get_mut(&path)?;
-            let unused = Some(known.appends.settle()).filter(|&unused| unused > 0)?;
-            Some(Record::Appended { place: known.place.clone(), unused, length: 0, claimed: 0 })
-        };
-        std::mem::take(&mut self.unsettled)
-            .into_iter()
-            .filter_map(give_back)
-            .chain(self.records.drain(..))
+        self.records
+            .drain(..)
             .chain(self.bursts.end(Duration::ZERO))
             .chain(self.unsent.drain(..))
             .chain(self.looks.take())
@@ -441,8 +368,8 @@ impl Recorder {
                     self.let_grow(path);
                 }
             }),
-            Change::Append(file, bytes) => {
-                fs::read_link(link(file)).iter().for_each(|path| self.claim(path, bytes.clone()))
+            Change::Append(file, _) => {
+                fs::read_link(link(file)).iter().for_each(|path| self.save(path, 0..0))
             }
             Change::Creation(name) | Change::Directory(name) => any(&name).iter().for_each(|path| {
                 if fs::symlink_metadata(path).is_err() {
@@ -488,25 +415,6 @@ impl Recorder {
             && !self.has_given_up
         {
             self.records.push(Record::Grown(known.place.clone()));
-        }
-    }
-
-    /// For an append of these bytes, which begin at the file's end as the worker has seen it.
-    fn claim(&mut self, path: &Path, bytes: Range<u64>) {
-        self.save(path, 0..0);
-        if let Some(known) = self.known.get_mut(path).filter(|it| !it.may_grow && !self.has_given_up)
-            && let Some((unused, claimed)) = known.appends.spend(bytes.end - bytes.start, Instant::now())
-        {
-            self.records.push(Record::Appended {
-                place: known.place.clone(),
-                unused,
-                length: bytes.start,
-                claimed,
-            });
-            self.claiming = Some(path.into());
-            if claimed > bytes.end - bytes.start {
-                self.unsettled.insert(path.into());
-            }
         }
     }
 

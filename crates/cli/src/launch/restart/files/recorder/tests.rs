@@ -2,7 +2,7 @@ use super::contents::{MAX_BYTES_FOR_MOVES, look_at};
 use super::readings::MAX_READ;
 use super::*;
 use crate::launch::restart::files::{birth_of, check_inputs, look};
-use lockclock_protocol::restart::Was;
+use lockclock_protocol::restart::{Peer, Was};
 use std::fs::File;
 
 fn name(folder: &Path, last: &str) -> Name {
