@@ -48,6 +48,7 @@ static void hold(void) {
     if (is("awaited")) await("ready");
     pthread_mutex_lock(&all->lock);
     if (is("nested")) pthread_mutex_lock(&all->other);
+    if (is("summed")) story = "libgomp";
     if (!is("once") && !is("libgomp")) __atomic_store_n(&all->earlier, 1, ORDER);
     if (is("plain")) set();
     if (is("once") || is("awaited")) pthread_once(&all->once, set);
@@ -83,6 +84,10 @@ static void follow(void) {
     if (is("posted")) sem_wait(&all->posts), seen = all->large.count;
     if (is("barrier")) lockclock_barrier(), seen = all->large.count;
     if (is("added") || is("open")) pthread_mutex_lock(&all->other), __atomic_fetch_add(&all->large.count, 1, ORDER);
+    if (is("summed")) {
+#pragma omp atomic capture
+        seen = all->sum += 1;
+    }
     if (is("added")) pthread_mutex_unlock(&all->other);
     if (seen && !is("unsaved")) save(seen);
     cue("done");

@@ -1,8 +1,8 @@
 // A thread dies in a section in which it has copied a shared_ptr, or raised a count and lowered it again.
 //
-// passing_changes pointer|count|loaded|changed|posted|stored|kept
-// The last five are as `count`. But `main` loads or changes the raised count, or the thread posts meanwhile, has stored to the count
-// beforehand, or keeps a copy of the pointer.
+// passing_changes pointer|count|loaded|changed|posted|stored|kept|replaced|fetched
+// The last seven are as `count`. But `main` loads or changes the raised count; or the thread posts meanwhile, has stored to the count
+// beforehand, keeps a copy of the pointer, or replaces that atomically. With `fetched`, `main` loads the new one.
 #include <csignal>
 #include <cstdio>
 #include <cstring>
@@ -34,7 +34,8 @@ void *work(void *) {
     } else {
         if (is("stored")) count = 5;
         __atomic_fetch_add(&count, 1, __ATOMIC_SEQ_CST);
-        if (is("loaded") || is("changed")) tell(raised), hear(used);
+        if (is("replaced") || is("fetched")) std::atomic_store(&settings, std::make_shared<int>(2));
+        if (is("loaded") || is("changed") || is("fetched")) tell(raised), hear(used);
         if (is("posted")) sem_post(&posted);
         if (is("kept")) kept = settings;
         __atomic_fetch_sub(&count, 1, __ATOMIC_SEQ_CST);
@@ -49,13 +50,15 @@ int main(int, char **argv) {
     if (pipe(raised) || pipe(used) || sem_init(&posted, 0, 0)) abort();
     pthread_t thread;
     pthread_create(&thread, nullptr, work, nullptr);
-    if (is("loaded") || is("changed")) {
+    if (is("loaded") || is("changed") || is("fetched")) {
         hear(raised);
+        if (is("fetched") && *std::atomic_load(&settings) != 2) abort();
         if (is("loaded") && __atomic_load_n(&count, __ATOMIC_SEQ_CST) != 1) abort();
         if (is("changed")) __atomic_fetch_add(&count, 1, __ATOMIC_SEQ_CST), __atomic_fetch_sub(&count, 1, __ATOMIC_SEQ_CST);
         tell(used);
     }
     pthread_join(thread, nullptr);
     std::lock_guard<std::mutex> guard(mutex);
+    if (*settings != 1) abort();
     printf("%ld %ld %ld\n", balance, settings.use_count(), count);
 }

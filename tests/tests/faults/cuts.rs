@@ -187,7 +187,7 @@ fn the_data_opens_only_for_repair_if_another_rank_has_loaded_a_change() {
 
 #[test]
 fn so_it_does_if_another_has_added_to_one_or_needed_an_initialiser() {
-    for (story, found) in [("added", "1 2 0"), ("open", "1 1 0"), ("awaited", "1 1 1")] {
+    for (story, found) in [("added", "1 2 0"), ("open", "1 1 0"), ("awaited", "1 1 1"), ("summed", "0 0 2")] {
         assert_needs_repair(story, found);
     }
 }

@@ -64,7 +64,14 @@ fn so_does_any_other() {
 }
 
 #[test]
-fn its_thread_may_wait_for_another_caller() {
+fn its_thread_may_wait_for_one_that_needs_it() {
+    for kind in ["once", "dlopen"] {
+        assert_eq!(registers(&format!("{kind} adds waits")).success(), "2 2\n", "{kind}");
+    }
+}
+
+#[test]
+fn an_initialisers_may_do_so_in_any_way() {
     let program = Program::new("awaited_initialiser.c");
     for manner in ["lock", "semaphore", "pipe", "sleep", "spin", "fence", "initialiser"] {
         program.compare(OUTLIVED, manner).success();
@@ -83,7 +90,7 @@ fn the_counts_of_a_sections_own_exceptions_and_pointers_do_not_cut_it() {
 fn a_section_is_discarded_with_its_copies_of_pointers_and_its_counts() {
     if lockclock_tests::installed(&["c++"]) {
         let program = Program::new("passing_changes.cpp");
-        for story in ["pointer", "count", "posted", "stored", "kept"] {
+        for story in ["pointer", "count", "posted", "stored", "kept", "replaced"] {
             assert_eq!(program.run(OUTLIVED, story).success(), "0 1 0\n", "{story}");
         }
     }
@@ -93,7 +100,7 @@ fn a_section_is_discarded_with_its_copies_of_pointers_and_its_counts() {
 fn it_is_not_once_another_thread_has_used_such_a_count() {
     if lockclock_tests::installed(&["c++"]) {
         let program = Program::new("passing_changes.cpp");
-        for story in ["loaded", "changed"] {
+        for story in ["loaded", "changed", "fetched"] {
             is_stopped_unanswered(program.run(OUTLIVED, story));
         }
     }
