@@ -21,7 +21,7 @@ The bytes stay bound to the section's locks, so its unlock saves them again with
 
 **The node waits for the word's unlock before it publishes.** A section that is cut has each later change published at once. Without that wait, a worker on the same node could load the new value from the image before the others had been interrupted, and two readers could see two changes in opposite orders. This was found by reasoning, and the simulator has no interrupts to show it.
 
-**The node logs the cut's end too.** If the worker asked for that, its question could cross a new cut. And a worker that dies inside the unlock is now outlived.
+**The node logs the cut's end too.** If the worker asked for that, its question could cross a new cut. And a worker that dies inside the unlock is now outlived. One that ends in a section asks its node first, and saves the rest if that is cut. If a cut comes just after, the registry stops the job.
 
 ## What it costs
 

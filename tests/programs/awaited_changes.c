@@ -1,7 +1,8 @@
 /* Within a section one worker sets a flag, and then waits for another that needs the flag first, and the entry that was stored before it.
  * They are threads, or with -DRANKS ranks. Prints each flag's entry as the other has found it.
  *
- * awaited_changes word|large|once crossed|lock|barrier|pipe */
+ * awaited_changes word|large|once crossed|lock|barrier|pipe|ends
+ * With `ends` the first then stores a 2 for itself, and never unlocks. */
 #include <fcntl.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -51,13 +52,15 @@ static void *work(void *given) {
     if (is("lock") && !me) pthread_mutex_lock(&other->lock), pthread_mutex_unlock(&other->lock);
     if (is("barrier")) pthread_barrier_wait(&all->barrier);
     if (is("pipe")) close(open("pipe", me ? O_WRONLY : O_RDONLY));
+    if (is("ends") && me) cue("looked");
+    if (is("ends") && !me) return await("looked"), own->found = 2, NULL;
     pthread_mutex_unlock(&own->lock);
     return NULL;
 }
 
 static void set_up(void) {
     pthread_barrier_init(&all->barrier, NULL, 2);
-    unlink("first"), unlink("second"), mkfifo("pipe", 0600);
+    unlink("first"), unlink("second"), unlink("looked"), mkfifo("pipe", 0600);
 }
 
 int main(int argc, char **argv) {
@@ -68,8 +71,8 @@ int main(int argc, char **argv) {
     if (!lockclock_rank()) set_up();
     lockclock_barrier();
     if (lockclock_rank()) work((void *)(lockclock_rank() - 1L));
-    lockclock_barrier();
     if (lockclock_rank()) return 0;
+    lockclock_barrier();
 #else
     pthread_t threads[2];
     all = calloc(1, sizeof *all), set_up();

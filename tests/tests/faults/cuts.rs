@@ -282,3 +282,8 @@ fn or_wait_for_it_at_a_barrier() {
 fn or_in_the_kernel() {
     awaits("pipe", "1 0\n");
 }
+
+#[test]
+fn if_it_then_ends_there_the_rest_is_saved() {
+    awaits("ends", "1 2\n");
+}

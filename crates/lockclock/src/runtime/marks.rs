@@ -125,7 +125,7 @@ impl Marks {
             | Call::Show
             | Call::PublishAroundSections
             | Call::PublishSection(_)
-            | Call::LeaveToOuter(_)
+            | Call::LeaveToOuter { .. }
             | Call::Cut(_) => State::Publish,
             Call::Ask(Question::Barrier(barrier)) => {
                 let passes = self.passes.entry(*barrier).or_default();

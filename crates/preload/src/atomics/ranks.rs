@@ -168,7 +168,7 @@ pub(super) fn atomically<T>(operands: &[Range<usize>], work: impl FnOnce() -> T)
 
 /// The same where `work` may store to the first operand.
 pub(super) fn update<T>(operands: &[Range<usize>], work: impl FnOnce() -> T) -> T {
-    under_lock(operands, work, || cuts::leave_to_section(ALL_WORDS))
+    under_lock(operands, work, || cuts::leave_word_to_section(ALL_WORDS))
 }
 
 /// The other ranks stand still while a change is published, or two of them could see two changes in opposite orders. Their other

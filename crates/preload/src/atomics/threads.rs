@@ -69,7 +69,7 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
         true if word.load() == before => Effect::Unchanged,
         true => Effect::Changed,
     };
-    if effect == Effect::Changed && cuts::leave_to_section(lock) {
+    if effect == Effect::Changed && cuts::leave_word_to_section(lock) {
         runtime::interrupts::send();
         insist(Call::UnlockOwn(lock));
         refresh();

@@ -46,8 +46,17 @@ fn call(call: Call) {
 /// To be called once an atomic has written under this lock of the runtime's. Tells whether that has become a part of the section around
 /// it. If not, the unlock will save it, and a rank's exit can no longer discard its sections.
 pub fn leave_to_section(lock: LockId) -> bool {
+    leave(lock, false)
+}
+
+/// The same for a word that others load without its lock. If this gives true, the caller must interrupt them all, and then unlock.
+pub fn leave_word_to_section(lock: LockId) -> bool {
+    leave(lock, true)
+}
+
+fn leave(lock: LockId, interrupts: bool) -> bool {
     if section_around(Some(lock)).is_some() {
-        call(Call::LeaveToOuter(lock));
+        call(Call::LeaveToOuter { lock, interrupts });
         return true;
     }
     if !ACTIVE.get() {
@@ -84,7 +93,7 @@ pub fn lock_when_free(operands: &[Range<usize>], lock: LockId, make: impl Fn(Cal
 pub fn end_initialiser(lock: LockId, exempt: &[Range<usize>]) {
     let is_part = runtime::inspect(move |worker| worker.builds_on_outer(lock))
         || section_around(Some(lock)).is_some() && has_written(lock, exempt);
-    call(if is_part { Call::LeaveToOuter(lock) } else { Call::PublishSection(lock) });
+    call(if is_part { Call::LeaveToOuter { lock, interrupts: false } } else { Call::PublishSection(lock) });
 }
 
 fn has_written(lock: LockId, exempt: &[Range<usize>]) -> bool {

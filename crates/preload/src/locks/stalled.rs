@@ -80,6 +80,10 @@ pub fn note_held() {
     let call = |call| _ = runtime::call(call).expect("it holds the lock, and the others are never refused");
     let held = Vec::from_iter(held.into_iter().rev().map(|lock| (lock, is_robust(lock))));
     call(Call::PublishAroundSections);
+    // Only an answer of the node's tells of a cut.
+    if runtime::inspect(|worker| worker.may_be_cut()) {
+        call(Call::Alive(me()));
+    }
     // The unlock of one lock saves what was written under the others too.
     let are_saved = me() == MAIN
         || is_posix()

@@ -259,16 +259,8 @@ impl Coordinator {
         let cut =
             registry.workers.iter().position(|it| it.exposure == Exposure::Cut && !cx.view.has(it.node));
         if let Some(index) = cut {
-            // Its locks would be granted again once the job had settled. Either of these ends the job instead.
-            let worker = WorkerId(index as u32);
-            return self.asks.push(match registry.workers[index].life {
-                Life::Living => Ask::Exit(worker, Exit::MachineLost),
-                _ => Ask::Stop(format!(
-                    "{} ended in a critical section of which a part had been saved, and the machine that kept its lock is lost; \
-                     unlock first",
-                    cx.job.name_of(worker)
-                )),
-            });
+            // Its locks would be granted again once the job had settled. This ends the job instead.
+            return self.asks.push(Ask::Exit(WorkerId(index as u32), Exit::MachineLost));
         }
         for (index, record) in registry.workers.iter().enumerate() {
             if record.life == Life::Living && !cx.view.has(record.node) {

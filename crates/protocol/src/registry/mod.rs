@@ -451,6 +451,13 @@ impl Registry {
                     }
                 }
             }
+            // A worker that knows of the cut has saved the rest, and unlocked.
+            Question::Leave { .. } if self.record(worker).exposure == Exposure::Cut => {
+                return self.end(Ending::failed(format!(
+                    "{} ended in a critical section that cannot be discarded: a part of it has been passed on; unlock first",
+                    job.name_of(worker)
+                )));
+            }
             Question::Leave { value } => {
                 self.retire(worker, Life::Left(value));
                 Ok(Answer::Done)

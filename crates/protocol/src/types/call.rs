@@ -89,7 +89,12 @@ pub enum Call {
     /// Leaves what has been written under this lock to the sections around it, so that its own unlock saves nothing, and holds all
     /// their bytes back. It is for the lock of an atomic or an initialiser, in a job that outlives the worker. If another worker
     /// waits for those writes for long, the sections are *cut*: they are published so far, and this worker's death then ends the job.
-    LeaveToOuter(LockId),
+    LeaveToOuter {
+        /// The lock.
+        lock: LockId,
+        /// Others load those bytes without the lock. So the worker will now interrupt them all, and then give it up.
+        interrupts: bool,
+    },
     /// Part of this lock's section is about to be saved, by an inner lock that is not the program's. So it is cut, and can no longer
     /// be discarded.
     Cut(LockId),

@@ -40,7 +40,7 @@ impl Worker {
         let outer = inner.map(|inner| self.writes.unsaved_outside(inner));
         let saved = match outer {
             Some(None) => return,
-            _ if self.is_outlived => return self.hold_back(inner, BTreeMap::new()),
+            _ if self.is_outlived => return self.hold_back(inner, BTreeMap::new(), false),
             Some(Some(outer)) => vec![outer],
             // The oldest section has the writes of all, so it goes first and they are saved as one.
             None => self.held().collect(),
@@ -83,10 +83,10 @@ impl Worker {
     }
 
     /// Leaves what an atomic or an initialiser has written under this lock to the sections around it.
-    pub(super) fn leave_to_outer(&mut self, lock: LockId) {
+    pub(super) fn leave_to_outer(&mut self, lock: LockId, interrupts: bool) {
         self.sifting.last_hand_over = self.time;
         let left = self.writes.leave_to_outer(lock);
-        self.hold_back(None, left.iter().map(|(page, diff)| (page, ByteSet::of(diff))).collect());
+        self.hold_back(None, left.iter().map(|(page, diff)| (page, ByteSet::of(diff))).collect(), interrupts);
     }
 
     /// Takes what an answer says of the bytes that the node has published. Until stale pages are given up, those may lack them.
@@ -101,7 +101,7 @@ impl Worker {
     }
 
     /// `atomic` are the bytes that an atomic or an initialiser has just written.
-    fn hold_back(&mut self, inner: Option<LockId>, atomic: BTreeMap<Page, ByteSet>) {
+    fn hold_back(&mut self, inner: Option<LockId>, atomic: BTreeMap<Page, ByteSet>, interrupts: bool) {
         // Those of the known bytes that others have overwritten, or freed, are no longer among the unreleased ones.
         let with_known = |(page, diff)| match self.held_back.bytes.get(&page) {
             Some(known) => (page, ByteSet::of(&diff).with(&self.left_of(page, known))),
@@ -110,8 +110,7 @@ impl Worker {
         let pages =
             self.note_held_back(self.writes.unreleased_outside(inner).map(with_known).collect(), &atomic);
         if !pages.is_empty() {
-            self.steps
-                .push_front(Step::Send(Request::HoldBack { pages, is_change: !atomic.is_empty() }.into()));
+            self.steps.push_front(Step::Send(Request::HoldBack { pages, interrupts }.into()));
             if !std::mem::replace(&mut self.held_back.has_told_registry, true) {
                 self.steps.push_front(Step::Ask(Question::HoldsBack));
             }
@@ -155,7 +154,7 @@ impl Worker {
         });
         let pages = self.note_held_back(shrunk.collect(), &BTreeMap::new());
         if !pages.is_empty() {
-            self.steps.push_front(Step::Send(Request::HoldBack { pages, is_change: false }.into()));
+            self.steps.push_front(Step::Send(Request::HoldBack { pages, interrupts: false }.into()));
             self.steps.push_front(Step::Publish(None));
         }
     }

@@ -245,7 +245,7 @@ impl Thread {
         let old = self.get(word).await;
         self.set(word, old + 1).await;
         if is_in_section {
-            self.just(Call::LeaveToOuter(lock)).await;
+            self.just(Call::LeaveToOuter { lock, interrupts: true }).await;
         }
         self.just(Call::UnlockOwn(lock)).await;
         self.just(Call::Publish).await;

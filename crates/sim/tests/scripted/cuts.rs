@@ -178,6 +178,15 @@ fn a_death_in_a_section_that_is_cut_stops_the_job_and_nobody_is_granted_its_lock
 }
 
 #[test]
+fn so_does_a_worker_that_leaves_there_before_it_has_heard_of_the_cut() {
+    let (mut story, at) = cut();
+    let next = story.blocks(0, async move |t| t.lock(at.mutex(HOLDER)).await);
+    story.starts(HOLDER, async |t| t.just(Call::Ask(Question::Leave { value: 0 })).await);
+    assert!(story.stops().contains("cannot be discarded"));
+    assert!(story.has_no_result(&next));
+}
+
+#[test]
 pub fn a_cut_lasts_until_all_that_was_published_is_saved() {
     let (mut story, at) = cut();
     story.writes(HOLDER, at.mutex(0), at.counts[1].0, 7);

@@ -156,9 +156,9 @@ impl Agent {
                 client.oldest = oldest;
                 self.await_team(worker, cx);
             }
-            Request::HoldBack { pages, is_change } => {
+            Request::HoldBack { pages, interrupts } => {
                 client.task = Task::HoldingBack;
-                client.flux = if is_change { Flux::Changing } else { Flux::None };
+                client.flux = if interrupts { Flux::Changing } else { Flux::None };
                 self.held_back.announce(worker, pages, cx);
             }
             Request::Handed(word) => {
