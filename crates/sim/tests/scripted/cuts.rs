@@ -10,12 +10,14 @@ use lockclock_sim::program::{Patience, Thread};
 use lockclock_sim::{Data, Dice, Oracle, Platter, Weather, World};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::rc::Rc;
 use std::time::Duration;
 
 /// Neither is on a machine that keeps the registry or the data.
 const HOLDER: u32 = 5;
 const OTHER: u32 = 6;
+const SEEDS: u64 = 100;
 
 /// Two counts with their words' locks, some plain data, and a mutex for each worker.
 #[derive(Clone, Copy)]
@@ -337,6 +339,9 @@ fn random_job(seed: u64) -> bool {
     let mut setup = Story::setup(5, 5);
     setup.job.consistency = dice.pick(&[Consistency::Entry, Consistency::Auto, Consistency::Release]);
     (setup.weather, setup.signals) = (Weather::draw(&mut dice), dice.pick(&[0, 20]));
+    let shares_nodes = dice.chance(30);
+    setup.job.workers_per_node = NonZeroU16::MIN.saturating_add(2 * u16::from(shares_nodes));
+    setup.shortages = dice.pick(&[0, 0, 5]);
     let mut story = Story::formed(World::new(setup, dice.fork(), Box::new(|_| None)), 5);
     let (at, record) = (lay_out(&mut story, &[1]), Rc::new(RefCell::new(Record::default())));
     for worker in 1..5 {
@@ -345,7 +350,7 @@ fn random_job(seed: u64) -> bool {
     }
     let victim = dice.roll(1..=4) as u32;
     story.world.run_for(dice.up_to(TIMEOUT * 8));
-    if dice.chance(50) {
+    if !shares_nodes && dice.chance(50) {
         story.crash(victim as u16)
     } else {
         story.world.kill(WorkerId(victim))
@@ -387,5 +392,3 @@ fn under_any_weather_a_death_leaves_whole_sections_or_stops_the_job() {
     let stopped = (0..SEEDS).filter(|&seed| random_job(seed)).count() as u64;
     assert!(0 < stopped && stopped < SEEDS / 2, "{stopped} jobs have stopped");
 }
-
-const SEEDS: u64 = 100;
