@@ -27,6 +27,9 @@ The bytes stay bound to the section's locks, so its unlock saves them again with
 
 Sections that change one word take turns, and each cycle of waits among them lasts a second. A holder's death after that second stops the job as before. An addition whose result is unused could step aside instead; that is not built, and its case stays open.
 
+In 105 recorded jobs with atomics in sections and some 1,300 faults, one stopped. Two of its sections had needed each other's counters, and one holder was killed a tenth of a second after the cut, while a dead machine held the other up.
+A checker that takes every addition for permanent calls 13 of them wrong. In each, an addition had been discarded with its section, and its ticket was dealt again. Nobody else had seen it.
+
 ## Old data
 
 The ledger of 0.4.0 lies in a region, so only a rank can read it. The first to ask for a region takes its open changes back, and empties it. Where 0.4.0 would have kept a lock locked, the job stops unless it has `--repair`. For all 19 stories of `resumed_cuts.c`, on folders that 0.4.0 had left,

@@ -14,4 +14,4 @@ It is recorded only once a run has begun, so an attempt that fails does not make
 
 A job that has ended well needs none of this, since every node has then heard the others' last progress. Nor does a backup of all folders, which resumes from its own moment. `--repair` overrides the refusal.
 
-**Left:** a disk that is rolled back in place keeps its files' births.
+**Left:** a disk that is rolled back in place keeps its files' births, and so do files that are overwritten. Their time of change would show only some of those, and `chmod` moves it too. That has a case.
