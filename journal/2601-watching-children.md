@@ -21,7 +21,7 @@
 
 **What went wrong.**
 
-- A loop that removes what its children make stopped the job: the second file under that name had no history. Such a removal is no longer recorded, since the child makes the file again.
+- A loop that removes what its children make stopped the job: the second file under that name had no history. Such a removal is no longer recorded, since the child makes the file again. A loop that renames them stopped too: a file that is just as a child has left it now begins a life of its own.
 - `cp` opens its target with `O_PATH` first, which passed for a reading, so its copy was no product.
 - A waiting call is ended by any handler. `dash` has no `SA_RESTART` on `SIGCHLD`, and with a background command in each turn, 5 of 1,200 `cd`s failed. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` did not close that window. Leaving `chdir` out of the filter would not have mended patterns or `test -e`.
   The listener now adds the flag to each handler of `SIGCHLD`, and none of 4,800 failed. Other signals keep the fault, and have a case.
@@ -36,6 +36,8 @@
 | The Devito example with a cold cache, five runs, at a load of 140 to 220 | 8.6 to 9.3 s | 6.2 to 7.0 s |
 
 Each call wakes the warden, so a crowded machine pays most: at a load of 150 to 220, single compilations were about a fifth slower. Devito's gain is not the watcher's: its kernel ran in a third of the time, since nodes no longer spin on a crowded machine. No idle machine was measured.
+
+**Systems.** The tests of watched children pass as `nobody`, on Linux 7.3 and, but for Devito's, on 6.1. No kernel before 5.19 was tried, so the filter's fallback for those has never run.
 
 **SIGTERM.** Status 0 cleared a child unless it had a handler, and then only 250 ms counted if the job could not go back. Now it clears only a child with no handler, no blocked SIGTERM and no children, and the 2 s always count. Five degrees of suspicion became two.
 The price is that a job without `--rerun-children` cannot be resumed if a script of its own ended in those 2 s.

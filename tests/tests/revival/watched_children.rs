@@ -42,7 +42,7 @@ fn so_must_one_that_a_child_has_moved() {
 
 #[test]
 fn a_loop_that_removes_or_renames_what_its_children_make_goes_back() {
-    for end in ["remove result", "remove result\nrun :"] {
+    for end in ["remove result", "keep kept-N"] {
         let turns =
             ["1", "22", "333"].map(|it| format!("run echo N > result\nshow result\n{end}").replace('N', it));
         let play = play("exec RUN", RERUN, &[&turns.join("\n"), "at one"]);

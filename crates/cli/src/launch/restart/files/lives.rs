@@ -9,7 +9,7 @@ use super::names::is_posix;
 use super::pages::data_in;
 use super::survey::Duty;
 use super::{stash, versions};
-use lockclock_protocol::restart::{Birth, Burst, OldBytes, Record, Stamp, Traits, Was};
+use lockclock_protocol::restart::{Birth, Burst, ChildsDeed, OldBytes, Record, Stamp, Trace, Traits, Was};
 use rangemap::{RangeMap, RangeSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -108,7 +108,11 @@ impl<'a> Lives<'a> {
                 lives.devices.entry(folder).or_insert_with(|| device().map(|it| it.dev()));
             }
         }
+        let mut childrens = BTreeMap::new();
         for record in &duty.records {
+            if let Record::Childs(path, deed) = record {
+                childrens.insert(Path::new(path), *deed);
+            }
             let Some(path) = record.place().map(|it| it.path()) else { continue };
             match record {
                 Record::Name(_, was) => {
@@ -128,6 +132,10 @@ impl<'a> Lives<'a> {
                     }
                 }
                 Record::Found(_, found) => {
+                    let as_found = ChildsDeed::Leaves(Trace::File(found.length, found.modified));
+                    if childrens.remove(&*duty.wings.public(path)) == Some(as_found) {
+                        lives.meet_childs(path, found);
+                    }
                     let life = lives.sight(path, found);
                     (life.was_vacated, life.may_be_gone) = (true, true);
                 }
@@ -217,7 +225,15 @@ impl<'a> Lives<'a> {
         index
     }
 
-    /// The same for a file that the job has looked at just before a call.
+    /// For a file that is just as a child has left it. If the job had taken that name away before, a life begins with the child's bytes.
+    fn meet_childs(&mut self, path: &'a Path, found: &Stamp) {
+        let count = self.all.len();
+        if self.meet(path, found.birth, found.length, found.length) == count {
+            self.stamps.insert((found.length, found.modified));
+        }
+    }
+
+    /// [Meets](Self::meet) a file that the job has looked at just before a call.
     fn sight(&mut self, path: &'a Path, found: &Stamp) -> &mut Life<'a> {
         let index = self.meet(path, found.birth, found.length, 0);
         if !(self.all[index].is_being_written || self.is_as_left(index, path, found)) {
