@@ -19,7 +19,7 @@ const BETWEEN_SWEEPS: usize = 4096;
 
 /// The length that each had when the warden last heard of it, by inode. Devices differ from machine to machine.
 static LENGTHS: ProcessWide<BTreeMap<u64, i64>> = ProcessWide::new(BTreeMap::new());
-/// A bit for each of the first descriptors whose last read was of an input. It only saves a look before the next.
+/// A bit for each of the first descriptors that has been read as an input, and not closed since. It saves the looks before the next read.
 static LATELY: AtomicU64 = AtomicU64::new(0);
 
 /// To be called before the warden hears that this name is opened for reading.
@@ -62,17 +62,32 @@ fn look_at(file: RawFd) -> Option<(Stat, bool)> {
     LENGTHS.with(|all| all.get(&status.st_ino).copied()).map(|length| (status, length != status.st_size))
 }
 
+/// Whether it reads what is known to be an input, and so a file.
+pub(super) fn is_known_read(call: SystemCall) -> bool {
+    matches!(call.deed(), Deed::Read { .. }) && LATELY.load(Relaxed) & bit_of(call.arguments[0] as RawFd) != 0
+}
+
+/// To be told of each of the process's calls.
+pub(super) fn note_closing(call: SystemCall) {
+    let closed = if call.number == libc::SYS_close_range { !0 } else { call.ended().map_or(0, bit_of) };
+    if LATELY.load(Relaxed) & closed != 0 {
+        LATELY.fetch_and(!closed, Relaxed);
+    }
+}
+
 /// Whether a call must be followed by [`after`].
 pub(super) fn concerns(call: SystemCall) -> bool {
-    source_of(call).is_some_and(|file| LATELY.load(Relaxed) & bit_of(file) != 0 || look_at(file).is_some())
+    source_of(call).is_some_and(|file| is_known_read(call) || look_at(file).is_some())
 }
 
 /// To follow a call that has succeeded, with this result.
 pub(super) fn after(call: SystemCall, result: usize) {
     let Some(file) = source_of(call) else { return };
     let is_input = if result > 0 { follow(file) } else { look_at(file).is_some() };
-    if is_input != (LATELY.load(Relaxed) & bit_of(file) != 0) {
-        LATELY.fetch_xor(bit_of(file), Relaxed);
+    match (is_input, LATELY.load(Relaxed) & bit_of(file) != 0) {
+        (true, false) => _ = LATELY.fetch_or(bit_of(file), Relaxed),
+        (false, true) => _ = LATELY.fetch_and(!bit_of(file), Relaxed),
+        _ => {}
     }
 }
 

@@ -83,6 +83,7 @@ pub fn concerns(call: SystemCall) -> bool {
 /// To be told of each system call.
 pub fn before_call(call: SystemCall) {
     looks::note_request(call);
+    inputs::note_closing(call);
     if is_active() && !runtime::inside() && !is_child() {
         looks::before_call(call);
         inputs::before_call(call);
@@ -116,7 +117,7 @@ fn needs_care(call: SystemCall) -> bool {
             || may_be_extra()
             || producers::concerns(call)
             || reaping::concerns(call)
-            || effects::is_cut_short_by_signals(call))
+            || !inputs::is_known_read(call) && effects::is_cut_short_by_signals(call))
         && !is_child()
 }
 
