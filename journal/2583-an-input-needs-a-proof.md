@@ -18,3 +18,12 @@ Another machine's own copy that was never hashed passes only if it is older than
 **Under a lock.** A polled name was excused, since the job "waits for that to change". But a job also polls to make sure that nobody has done its shot. Now only a change that was seen while the job still had its locks is excused.
 The warden watched only listings for that, and now watches every guarded name. A worker lets it catch up before any call that may give up a lock.
 A second request for a lock that is held no longer begins a new section. The limit is 100,000 looks and not 10,000, and beyond it the job stops where it had dropped the rest. All are compared again when the workers have their locks back.
+
+**Cost.** Reading 600 MB of traces of 240 and 6,000 bytes, on a crowded machine, against 0.4.0's release build. These are medians of the reading thread's own time, over five alternating runs.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| By `read` | 1.04 s | 1.11 s |
+| By `fread` | 0.89 s | 0.91 s |
+
+At first `fread` took 11% longer. Each read already had a look before it, to see whether a signal could cut it short. A descriptor that is known to be an input now skips that.
