@@ -21,7 +21,7 @@ and its end with the next write, so a job that writes what it makes is in doubt 
 | Have the warden make creations too | `open` must give the worker a descriptor, under its `umask` |
 | Search for a file's other names, and replace it under all | It takes a walk of the whole file system, and the right to write in each folder |
 
-**What it costs.** A job that only makes files now has a bin too. A machine that loses power is silent, so a job stops if that was writing to a file with hard links, another owner or another writer, to an inherited one, or to one that does not fit twice.
+**What it costs.** A job that only makes files now has a bin too. A machine that loses power is silent, so a job stops if that was within a write, by the [tally](2560-the-tally.md), to a file with hard links, another owner or another writer, to an inherited one, or to one that does not fit twice.
 
 **Locks.** A try that had once been refused was logged only after it had been won, and a request that waits not at all. So a frozen machine's lock could refuse the job's own try, which then took it for a rival's.
 Each try is now logged first. To wait at going back for every lock that was waited for or shared would stop a job whose HDF5 input other jobs read for hours. So such a file is only noted, if it is locked then, and a refusal there stops the job.

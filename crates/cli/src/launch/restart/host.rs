@@ -490,7 +490,7 @@ impl Host for Machine {
                 machines,
                 is_trusted,
             )?;
-            files::fences::check(&duty, &heritage.undo, &self.is_own_process())?;
+            files::fences::check(&mut duty, &heritage.undo, &self.is_own_process())?;
             files::check_code(&heritage.undo, self.term.me(), &incarnation.members)?;
             self.announce_earlier(&duty, heritage, is_trusted).map(|()| duty)
         };

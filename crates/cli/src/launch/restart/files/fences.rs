@@ -2,10 +2,12 @@
 //!
 //! Why it is safe. Such a call belongs to a [`Burst`] whose end the log lacks, and goes to an inode. So that file is replaced by a copy
 //! before its old bytes are put back, and the call can only reach a file without a name. A new file is removed anyway. If a file
-//! cannot be replaced, and the machine is not known to be dead, the job stops.
+//! cannot be replaced, and the machine is not known to be dead, the job stops. It need not if the tally has the end of each call: one is
+//! entered before its lease is looked at, so no other can begin.
 
 use super::guards::Wanted;
 use super::survey::Duty;
+use super::tallies::Tally;
 use super::users::Users;
 use super::{TRUST_VARIABLE, birth_of, look, names, room, traits};
 use lockclock_protocol::restart::{Burst, UndoLog, Was};
@@ -48,9 +50,14 @@ pub fn refusal(path: &Path, why: impl std::fmt::Display) -> String {
 }
 
 /// Fails if a silent machine may yet change an older file that cannot be replaced. It cannot if its lock on that has been waited for.
-pub fn check(duty: &Duty, log: &UndoLog, is_own: &dyn Fn(u32) -> bool) -> Result<(), String> {
+pub fn check(duty: &mut Duty, log: &UndoLog, is_own: &dyn Fn(u32) -> bool) -> Result<(), String> {
     if duty.silent.is_empty() {
         return Ok(());
+    }
+    let is_whole = |it: &Tally| it.missing.is_none() && it.cut_short.is_none();
+    if let Some(tally) = Tally::read(&duty.records, duty.is_resumed).ok().filter(is_whole) {
+        duty.silent
+            .retain(|burst| tally.deeds.get(burst).is_none_or(|all| all.iter().any(|it| it.end.is_none())));
     }
     let (earliest, awaited, users) = (duty.earliest(), Wanted::of(log), Users::new(log, is_own));
     let inode = |was: &&Was| if let Was::File(_, traits) = was { Some(traits.inode) } else { None };
