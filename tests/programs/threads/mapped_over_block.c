@@ -1,4 +1,4 @@
-/* Unmaps a range that is too large to be kept from malloc, allocates as much, and maps over the range or over the block. */
+/* Unmaps a large range, allocates as much, and maps over the range or over the block. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>

@@ -1,4 +1,4 @@
-/* One thread unmaps ranges, blocks are allocated in their place, and another thread maps over the first that is in one.
+/* One thread unmaps ranges, blocks of their size are allocated, and another thread maps over the first range that is in one, if any is.
  *
  * kept: the first thread allocates. Otherwise main does. vast: the range is too large for any class. */
 #include <pthread.h>

@@ -602,20 +602,14 @@ fn a_large_range_that_has_just_been_unmapped_has_no_block_of_mallocs() {
 }
 
 #[test]
-fn one_that_malloc_has_dealt_again_stops_the_job_unless_the_block_is_meant() {
+fn malloc_never_deals_a_range_that_has_been_unmapped() {
     let program = Program::new("mapped_over_block.c");
     assert_eq!(program.compare("", "block").success(), "0\n");
-    let job = program.run("", "range");
-    assert_eq!(job.status.code(), Some(70), "{job:?}");
-    assert!(job.stderr.contains("MAP_FIXED"), "{job:?}");
-}
-
-#[test]
-fn one_that_another_thread_has_unmapped_stops_the_job_too() {
+    // Natively the answer depends on where libc has put the block.
+    assert_eq!(program.run("", "range").success(), "1\n");
     let program = Program::new("mapped_over_others_block.c");
     for way in ["given", "kept", "vast"] {
-        let job = program.run("", way);
-        assert!(job.status.code() == Some(70) && job.stderr.contains("MAP_FIXED"), "{way}: {job:?}");
+        assert_eq!(program.run("", way).success(), "no range was dealt again\n", "{way}");
     }
 }
 

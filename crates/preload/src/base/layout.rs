@@ -13,7 +13,7 @@ const TB: usize = 1 << 40;
 pub const COMMONS: Range<usize> = 87 * TB..88 * TB;
 /// Heap blocks, in one area for each size class, so that an address tells the size of its block.
 pub const CLASSES: Range<usize> = 88 * TB..115 * TB;
-/// The most that the blocks of one class can come to.
+/// The most that the blocks of one of `malloc`'s classes can come to.
 pub const CLASS_BYTES: usize = 256 * GB;
 /// Files that are mapped as copies in shared memory.
 pub const WINDOWS: Range<usize> = 115 * TB..118 * TB;
@@ -29,7 +29,7 @@ pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
 pub const SCRIPT: Range<usize> = TB..TB + 4 * GB;
 /// The stacks of threads that are too large for an arena.
 pub const LARGE_STACKS: Range<usize> = stack_area(0);
-/// Heap blocks too large for any class.
+/// Heap blocks too large for any class. The lower half is `malloc`'s, and the upper is for mappings.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
 /// Each worker has an *arena*, for its stack and for libc's allocations. No other living worker maps anything there,

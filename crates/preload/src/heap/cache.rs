@@ -30,8 +30,6 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 const MAX_SPARE_BYTES: usize = 8 << 20;
 /// Discarded blocks take no memory, but count against `--memory`. A worker keeps one part in so many of that, in all classes together.
 const DISCARDED_SHARE: u64 = 1 << 10;
-/// The class of a mapping of 32 MB. libc's `malloc` maps each larger block, and so deals such a range again too.
-const MAX_SPARED_BYTES: usize = 40 << 20;
 /// Blocks that can be remembered as recently handed out.
 const RECENT: usize = 1 << 12;
 /// How many of the blocks that were freed last are searched for such a one.
@@ -69,12 +67,6 @@ pub struct Cache {
     lost: BTreeSet<Page>,
     written_off: usize,
     large: Large,
-    /// The blocks in stock that were mappings. Only a mapping is given one, since the program may map its range again.
-    unmapped: BTreeSet<usize>,
-    /// All that have ever been, and that `malloc` may have dealt since all the same.
-    once_mapped: BTreeSet<usize>,
-    /// Those of them that the depot has not heard of. It must before any can be another thread's, as a block of `malloc`.
-    untold: BTreeSet<usize>,
 }
 
 /// What a block that is handed out holds.
@@ -87,31 +79,31 @@ pub enum Contents {
 impl Cache {
     /// A block of a class, or else a vast one of this size. If memory is exhausted, the dead blocks make room.
     pub fn take(&mut self, class: Option<Class>, size: usize) -> Option<(usize, Contents)> {
-        self.take_for(false, class, size)
+        self.take_from(class.ok_or(depot::VAST_BLOCKS), size)
     }
 
-    pub fn take_mapping(&mut self, class: Class, size: usize) -> Option<(usize, Contents)> {
-        self.take_for(true, Some(class), size)
+    /// The same for a mapping, which never has an address that `malloc` deals.
+    pub fn take_mapping(&mut self, size: usize) -> Option<(usize, Contents)> {
+        let mut sources = Class::for_mapping(size).map(Ok).chain([Err(depot::VAST_MAPPINGS)]);
+        sources.find_map(|source| self.take_from(source, size))
     }
 
-    fn take_for(&mut self, is_mapping: bool, class: Option<Class>, size: usize) -> Option<(usize, Contents)> {
+    /// The source is a class, or else an area of vast blocks.
+    fn take_from(&mut self, source: Result<Class, Range<usize>>, size: usize) -> Option<(usize, Contents)> {
         self.settle();
         if size >= DISCARDED_BYTES {
             self.recycle_beyond(TOLERATED_BYTES);
         }
-        let take = |cache: &mut Self, takes_any| match class {
-            Some(class) => cache.take_of(class, takes_any),
-            None => depot::take_vast(size).map(|block| (block, Contents::Zeroes)),
+        let take = |cache: &mut Self| match &source {
+            Ok(class) => cache.take_of(*class),
+            Err(area) => depot::take_vast(area, size).map(|block| (block, Contents::Zeroes)),
         };
-        let (block, contents) = take(self, is_mapping).or_else(|| {
+        let (block, contents) = take(self).or_else(|| {
             self.recycle_all();
             self.give_back_discarded(0);
-            take(self, true)
+            take(self)
         })?;
-        if !is_mapping && self.untold.contains(&block) {
-            self.tell_once_mapped();
-        }
-        self.large.hand_out(block, class.map_or(size, Class::size));
+        self.large.hand_out(block, source.map_or(size, Class::size));
         Some((block, contents))
     }
 
@@ -140,7 +132,7 @@ impl Cache {
         let used = &mut self.stocks[class.0].used;
         let (index, last) = (used.iter().position(|&it| it == block)?, used.len() - 1);
         used.swap(index, last);
-        let taken = self.take_mapping(class, class.size())?;
+        let taken = self.take(Some(class), class.size())?;
         if taken.0 != block {
             // It lies on a lost page.
             self.free(taken.0);
@@ -149,25 +141,14 @@ impl Cache {
         Some(taken)
     }
 
-    fn take_of(&mut self, class: Class, takes_any: bool) -> Option<(usize, Contents)> {
-        if self.unmapped.is_empty() || !class.may_hold_mapping() {
-            return self.take_but(class, &BTreeSet::new());
-        }
-        let (mut unmapped, none) = (std::mem::take(&mut self.unmapped), BTreeSet::new());
-        let taken = self.take_but(class, if takes_any { &none } else { &unmapped });
-        taken.iter().for_each(|(block, _)| _ = unmapped.remove(block));
-        self.unmapped = unmapped;
-        taken
-    }
-
-    fn take_but(&mut self, class: Class, spared: &BTreeSet<usize>) -> Option<(usize, Contents)> {
-        if let Some(block) = self.large.take_own(class, spared) {
+    fn take_of(&mut self, class: Class) -> Option<(usize, Contents)> {
+        if let Some(block) = self.large.take_own(class) {
             self.mark(block);
             self.renew(block..block + class.size());
             return Some((block, Contents::Unknown));
         }
         loop {
-            let (block, is_fresh) = self.stocks[class.0].take(class, spared, &mut self.written_off)?;
+            let (block, is_fresh) = self.stocks[class.0].take(class, &mut self.written_off)?;
             let (bytes, was_recent) = (block..block + class.size(), self.mark(block));
             if is_fresh || class.size() >= DISCARDED_BYTES {
                 if self.has_sound_ends(bytes) {
@@ -228,27 +209,6 @@ impl Cache {
                     !self.lost.contains(&Address(byte as u64).page()) && self.mark(byte | (PAGE_SIZE - 1));
                 is_known || self.rewrite(byte..byte + 1)
             })
-    }
-
-    /// To be called before a mapping's block is freed.
-    pub fn note_unmapped(&mut self, block: usize) {
-        let is_at_risk = |class: Class| class.may_hold_mapping() && !class.is_only_for_mappings();
-        if Class::at(block).is_some_and(|class| is_at_risk(class) && class.size() <= MAX_SPARED_BYTES) {
-            self.unmapped.insert(block);
-        }
-        if super::may_be_mallocs(block) && self.once_mapped.insert(block) {
-            self.untold.insert(block);
-        }
-    }
-
-    fn tell_once_mapped(&mut self) {
-        if !self.untold.is_empty() {
-            depot::note_once_mapped(std::mem::take(&mut self.untold));
-        }
-    }
-
-    pub fn was_once_mapped(&self, block: usize) -> bool {
-        self.once_mapped.contains(&block) || depot::was_once_mapped(block)
     }
 
     /// Takes any heap block.
@@ -371,17 +331,12 @@ impl Cache {
         if !runs.is_empty() {
             // Another worker may now use them, and they may come back within this generation.
             self.generation += 1;
-            self.unmapped.retain(|block| !runs.iter().any(|run| run.contains(block)));
-            self.tell_once_mapped();
             depot::give_back(runs);
         }
     }
 
     fn restock(&mut self, block: usize) {
-        let Some(class) = Class::at(block) else {
-            self.tell_once_mapped();
-            return depot::free_vast(block);
-        };
+        let Some(class) = Class::at(block) else { return depot::free_vast(block) };
         let stock = &mut self.stocks[class.0];
         stock.used.push(block);
         // Discarded blocks take no memory, and a worker that has asked for some will probably ask again.
@@ -397,21 +352,15 @@ impl Cache {
 
 impl Stock {
     /// A block, and whether it is fresh. If it goes to the depot, that takes `written_off` off its books.
-    fn take(
-        &mut self,
-        class: Class,
-        spared: &BTreeSet<usize>,
-        written_off: &mut usize,
-    ) -> Option<(usize, bool)> {
-        let latest = |used: &[usize]| used.iter().rposition(|block| !spared.contains(block));
-        if latest(&self.used).is_none() && self.fresh.is_empty() {
+    fn take(&mut self, class: Class, written_off: &mut usize) -> Option<(usize, bool)> {
+        if self.used.is_empty() && self.fresh.is_empty() {
             self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
             let count = (self.batch_bytes / class.size()).max(1);
             let (used, fresh) = depot::take(class, count, std::mem::take(written_off));
             self.used.extend(used.into_iter().flat_map(|run| run.step_by(class.size()).rev()));
             self.fresh = fresh;
         }
-        latest(&self.used).map(|index| (self.used.swap_remove(index), false)).or_else(|| {
+        self.used.pop().map(|block| (block, false)).or_else(|| {
             let block = self.fresh.next()?;
             self.fresh.start = block + class.size();
             Some((block, true))

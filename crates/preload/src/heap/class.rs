@@ -1,7 +1,7 @@
 //! Size classes: steps of 16 bytes up to 128, then four steps to each doubling.
 //!
-//! Small mappings have a second set of classes. libc's `malloc` takes such sizes from the break, so a program may count on
-//! it not to deal a range that has been unmapped.
+//! Mappings have a second set of classes. A program may map a range again that it has unmapped, and must not find a block of
+//! `malloc` there.
 
 use crate::base::layout::{CLASS_BYTES, CLASSES};
 use lockclock_memory::PAGE_SIZE;
@@ -14,12 +14,13 @@ const STEPS: usize = 4;
 pub const LARGEST: usize = 256 << 20;
 const SIZES: usize = sizes_up_to(LARGEST);
 /// The classes that are repeated for mappings, after all the others.
-const REPEATED: Range<usize> = sizes_up_to(8 << 10)..sizes_up_to(LARGEST_REPEATED);
-pub const LARGEST_REPEATED: usize = 128 << 10;
+const REPEATED: Range<usize> = sizes_up_to(PAGE_SIZE)..SIZES;
 pub const COUNT: usize = SIZES + REPEATED.end - REPEATED.start;
+/// Where their areas begin. Each is so many times smaller than one of `malloc`'s.
+const MAPPINGS_START: usize = CLASSES.start + SIZES * CLASS_BYTES;
+const MAPPINGS_SHARE: usize = 4;
 
-const _: () =
-    assert!(CLASSES.start + COUNT * CLASS_BYTES <= CLASSES.end && Class(SIZES - 1).size() == LARGEST);
+const _: () = assert!(Class(COUNT).start() == CLASSES.end && Class(SIZES - 1).size() == LARGEST);
 
 const fn sizes_up_to(power_of_two: usize) -> usize {
     LINEAR + STEPS * (power_of_two / (LINEAR * GRAIN)).ilog2() as usize
@@ -43,26 +44,27 @@ impl Class {
         (first_large_enough..SIZES).map(Self).find(|class| class.size() & (alignment - 1) == 0)
     }
 
-    /// The class of this size from which mappings come.
-    pub fn for_mappings(self) -> Self {
-        if REPEATED.contains(&self.0) { Self(SIZES + self.0 - REPEATED.start) } else { self }
+    /// The classes for a mapping of `size` bytes, smallest first. Together they have the room of one of `malloc`'s.
+    pub fn for_mapping(size: usize) -> impl Iterator<Item = Self> {
+        let smallest = Self::fitting(size, PAGE_SIZE).map_or(SIZES, |it| it.0.max(REPEATED.start));
+        let all = (SIZES + smallest - REPEATED.start..COUNT).map(Self);
+        all.filter(|class| class.size().is_multiple_of(PAGE_SIZE)).take(MAPPINGS_SHARE)
     }
 
-    pub fn may_hold_mapping(self) -> bool {
-        self.0 >= REPEATED.end && self.size().is_multiple_of(PAGE_SIZE)
-    }
-
-    pub const fn is_only_for_mappings(self) -> bool {
+    pub const fn is_for_mappings(self) -> bool {
         self.0 >= SIZES
     }
 
     /// The class whose area holds `address`.
     pub fn at(address: usize) -> Option<Self> {
-        CLASSES.contains(&address).then(|| Self((address - CLASSES.start) / CLASS_BYTES))
+        CLASSES.contains(&address).then(|| match address.checked_sub(MAPPINGS_START) {
+            None => Self((address - CLASSES.start) / CLASS_BYTES),
+            Some(offset) => Self(SIZES + offset / (CLASS_BYTES / MAPPINGS_SHARE)),
+        })
     }
 
     pub const fn size(self) -> usize {
-        let index = if self.is_only_for_mappings() { self.0 - SIZES + REPEATED.start } else { self.0 };
+        let index = if self.is_for_mappings() { self.0 - SIZES + REPEATED.start } else { self.0 };
         match index.checked_sub(LINEAR) {
             None => (index + 1) * GRAIN,
             Some(step) => ((LINEAR * GRAIN / STEPS) << (step / STEPS)) * (STEPS + 1 + step % STEPS),
@@ -70,8 +72,16 @@ impl Class {
     }
 
     /// The address of its first block.
-    pub fn start(self) -> usize {
-        CLASSES.start + self.0 * CLASS_BYTES
+    pub const fn start(self) -> usize {
+        match self.0.checked_sub(SIZES) {
+            None => CLASSES.start + self.0 * CLASS_BYTES,
+            Some(index) => MAPPINGS_START + index * (CLASS_BYTES / MAPPINGS_SHARE),
+        }
+    }
+
+    /// The addresses of all its blocks.
+    pub fn area(self) -> Range<usize> {
+        self.start()..Self(self.0 + 1).start()
     }
 
     /// The block that holds `address`.
@@ -89,7 +99,20 @@ mod tests {
         for class in (0..SIZES).map(Class) {
             assert_eq!(Class::fitting(class.size(), 1).unwrap().0, class.0);
             assert_eq!(Class::fitting(class.size() + 1, 1).map_or(SIZES, |next| next.0), class.0 + 1);
-            assert_eq!(class.for_mappings().size(), class.size());
+        }
+    }
+
+    #[test]
+    fn no_mapping_comes_from_a_class_of_mallocs() {
+        for size in (2..=LARGEST / PAGE_SIZE).map(|pages| pages * PAGE_SIZE) {
+            let mallocs = Class::fitting(size, PAGE_SIZE).unwrap();
+            assert_eq!(Class::for_mapping(size).next().unwrap().size(), mallocs.size());
+            assert!(!mallocs.is_for_mappings() && Class::for_mapping(size).all(Class::is_for_mappings));
+        }
+        assert_eq!(Class::for_mapping(LARGEST + 1).count(), 0);
+        for class in (0..COUNT).map(Class) {
+            let Range { start, end } = class.area();
+            assert_eq!([start, end - 1].map(|address| Class::at(address).unwrap().0), [class.0; 2]);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use super::class::{self, Class};
 use crate::base::commons::{List, Place, Record};
-use crate::base::layout::{CLASS_BYTES, CLASSES, VAST};
+use crate::base::layout::VAST;
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
 use std::ops::Range;
@@ -18,10 +18,9 @@ const GRANULES: usize = (VAST.end - VAST.start) / GRANULE;
 /// Growth is notable if it is of so many bytes, and by one part in this many.
 const NOTABLE_BYTES: usize = 256 << 20;
 const NOTABLE_SHARE: usize = 16;
-/// The blocks that can be either a mapping or `malloc`'s are larger than this.
-const STRIDE: usize = class::LARGEST_REPEATED;
-
-const _: () = assert!(VAST.end <= CLASSES.end);
+/// Where the vast blocks of `malloc` lie, and where those of mappings.
+pub const VAST_BLOCKS: Range<usize> = VAST.start..VAST.start.midpoint(VAST.end);
+pub const VAST_MAPPINGS: Range<usize> = VAST_BLOCKS.end..VAST.end;
 
 #[repr(C)]
 struct Depot {
@@ -34,8 +33,6 @@ struct Depot {
     /// The start and the size of each vast block, in order.
     vast: List<[usize; 2], GRANULES>,
     spare: [List<[usize; 2], MAX_RUNS>; class::COUNT],
-    /// Whether the block that starts within each stride has ever been a mapping.
-    once_mapped: [bool; CLASSES.end / STRIDE],
 }
 
 // SAFETY: zeroes are a depot that has dealt nothing.
@@ -89,7 +86,7 @@ pub fn take(class: Class, count: usize, written_off: usize) -> (Vec<Range<usize>
             used.push(start..cut);
         }
         let dealt = &mut depot.dealt[class.0];
-        if taken == 0 && wanted > 0 && *dealt + wanted <= CLASS_BYTES {
+        if taken == 0 && wanted > 0 && *dealt + wanted <= class.area().len() {
             fresh = class.start() + *dealt..class.start() + *dealt + wanted;
             *dealt += wanted;
             taken = wanted;
@@ -110,25 +107,18 @@ pub fn give_back(runs: &[Range<usize>]) {
     });
 }
 
-pub fn note_once_mapped(blocks: impl IntoIterator<Item = usize>) {
-    DEPOT.with(|depot| blocks.into_iter().for_each(|block| depot.once_mapped[block / STRIDE] = true));
-}
-
-pub fn was_once_mapped(block: usize) -> bool {
-    DEPOT.with(|depot| depot.once_mapped[block / STRIDE])
-}
-
-/// A block at the first addresses that have room for it. It is all zeroes, since freed ones are discarded.
-pub fn take_vast(size: usize) -> Option<usize> {
+/// A block at the first addresses of an area that have room for it. It is all zeroes, since freed ones are discarded.
+pub fn take_vast(area: &Range<usize>, size: usize) -> Option<usize> {
     draw(|depot| {
-        let (mut index, mut place) = (0, VAST.start);
-        for &[start, taken] in &depot.vast {
+        let (mut index, mut place) =
+            (depot.vast.partition_point(|&[start, _]| start < area.start), area.start);
+        for &[start, taken] in &depot.vast[index..] {
             if place + size <= start {
                 break;
             }
             (index, place) = (index + 1, (start + taken).next_multiple_of(GRANULE));
         }
-        if size > depot.room() || place + size > VAST.end {
+        if size > depot.room() || place + size > area.end {
             return None;
         }
         depot.held += size;

@@ -86,11 +86,8 @@ impl Large {
         Some(ousted)
     }
 
-    pub fn take_own(&mut self, class: Class, spared: &BTreeSet<usize>) -> Option<usize> {
-        let block = self
-            .own
-            .extract_if(class.start()..Class(class.0 + 1).start(), |it| !spared.contains(it))
-            .next()?;
+    pub fn take_own(&mut self, class: Class) -> Option<usize> {
+        let block = self.own.extract_if(class.area(), |_| true).next()?;
         self.own_bytes -= class.size();
         Some(block)
     }

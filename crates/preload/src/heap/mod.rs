@@ -54,22 +54,25 @@ pub fn with_room_to_grow(old: usize, new: usize) -> usize {
 
 /// Zeroed pages for a mapping.
 pub fn allocate_mapping(size: usize) -> Option<usize> {
-    let Some(class) = Class::fitting(size, PAGE_SIZE) else { return allocate(size, PAGE_SIZE, true) };
-    CACHE.with(|cache| cache.take_mapping(class.for_mappings(), size)).map(|taken| prepare(taken, size, true))
+    if size as u64 > runtime::welcome().job.memory {
+        return None;
+    }
+    CACHE.with(|cache| cache.take_mapping(size)).map(|taken| prepare(taken, size, true))
 }
 
 /// Allocates the very block that holds `address`, zeroed, if it has been freed, is still with this worker, and is of
 /// a class from which mappings come.
 pub fn allocate_again(address: usize) -> Option<Range<usize>> {
-    let class = Class::at(address).filter(|class| class.may_hold_mapping())?;
+    let class = Class::at(address)
+        .filter(|class| class.is_for_mappings() && class.size().is_multiple_of(PAGE_SIZE))?;
     let block = class.block_around(address);
     let taken = CACHE.with(|cache| cache.take_again(class, block))?;
     Some(block..prepare(taken, class.size(), true) + class.size())
 }
 
-/// Whether `malloc` can have dealt this address of the heap.
-pub fn may_be_mallocs(address: usize) -> bool {
-    !Class::at(address).is_some_and(Class::is_only_for_mappings)
+/// Whether an address is among those that `malloc` deals. No mapping ever has one, unless the program puts it there.
+pub fn is_mallocs(address: usize) -> bool {
+    Class::at(address).map_or(depot::VAST_BLOCKS.contains(&address), |class| !class.is_for_mappings())
 }
 
 fn prepare((block, contents): (usize, Contents), size: usize, zeroed: bool) -> usize {
@@ -115,17 +118,6 @@ pub fn free(block: usize) {
     }
     scratch::forget(block);
     CACHE.with(|cache| cache.free(block));
-}
-
-pub fn free_mapping(block: usize) {
-    CACHE.with(|cache| cache.note_unmapped(block));
-    free(block);
-}
-
-/// Whether any thread has ever unmapped the block that holds an address of the heap. No mapping has its block's first page.
-pub fn was_once_mapped(address: usize) -> bool {
-    let block = block_around(address).filter(|block| address >= block.start + PAGE_SIZE);
-    block.is_some_and(|block| CACHE.with(|cache| cache.was_once_mapped(block.start)))
 }
 
 /// The block that holds an address of the heap.

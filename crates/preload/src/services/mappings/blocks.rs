@@ -12,10 +12,8 @@ use lockclock_memory::PAGE_SIZE;
 use rustix::io::Errno;
 use std::ops::Range;
 
-/// Tells a mapping's first page from that of any other block.
+/// Tells a mapping's first page from that of a block that is free.
 const MAGIC: u64 = u64::from_le_bytes(*b"mapping\0");
-/// Takes its place when the block is freed.
-const RELEASED: u64 = u64::from_le_bytes(*b"unmapped");
 
 /// What is mapped.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,26 +57,15 @@ pub fn read_in(range: Range<usize>, file: File, offset: u64) -> Result<(), Errno
     Ok(())
 }
 
-/// The start of the block that holds `address`, if its first word is `mark`.
-fn marked(address: usize, mark: u64) -> Option<usize> {
-    if !layout::is_heap(address) {
-        return None;
-    }
-    let block = heap::block_around(address).filter(|block| block.len() > PAGE_SIZE)?;
-    // SAFETY: the block is longer than a word.
-    if unsafe { *(block.start as *const u64) } == mark { Some(block.start) } else { None }
-}
-
 impl Block {
     /// The mapping that holds `address`.
     pub fn around(address: usize) -> Option<&'static mut Self> {
-        // SAFETY: only such a block starts with that word.
-        marked(address, MAGIC).map(|start| unsafe { &mut *(start as *mut Self) })
-    }
-
-    /// Whether `address` was in a mapping that is wholly unmapped, and whose block may be dealt again.
-    pub fn was_around(address: usize) -> bool {
-        !heap::may_be_mallocs(address) || marked(address, RELEASED).is_some() || heap::is_free(address)
+        if !layout::is_heap(address) || heap::is_mallocs(address) {
+            return None;
+        }
+        let block = heap::block_around(address)?.start as *mut Self;
+        // SAFETY: the block is longer than a word, and only a mapping starts with that one.
+        unsafe { (block.cast::<u64>().read() == MAGIC).then(|| &mut *block) }
     }
 
     pub fn make(length: usize, kind: Kind) -> Result<&'static mut Self, Errno> {
@@ -153,8 +140,8 @@ impl Block {
     /// The block is freed once all of it has been unmapped, at once or piece by piece.
     pub fn unmap(&mut self, part: &Range<usize>) {
         if clamp(part, &self.range()) == self.range() || self.locked(|block| block.mark(part, true)) {
-            self.magic = RELEASED;
-            heap::free_mapping(std::ptr::from_mut(self).addr());
+            self.magic = 0;
+            heap::free(std::ptr::from_mut(self).addr());
         }
     }
 }

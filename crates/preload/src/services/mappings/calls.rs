@@ -127,16 +127,11 @@ fn replace(
     } else {
         match Block::around(range.start).or_else(|| Block::make_again(range.start, zeroes)) {
             Some(block) if clamp(&range, &block.range()) == range => block.patch(&range, may_replace),
-            None if layout::is_heap(range.start) && !Block::was_around(range.start) => {
-                if may_replace && heap::was_once_mapped(range.start) {
-                    stop(format_args!(
-                        "used MAP_FIXED at {:#x}, which it had unmapped, and where malloc may have put a block since; keep such \
-                         a range mapped",
-                        range.start
-                    ));
-                }
-                may_replace
-            }
+            None if heap::is_mallocs(range.start) && !heap::is_free(range.start) => may_replace,
+            None if may_replace && layout::is_heap(range.start) => stop(format_args!(
+                "used MAP_FIXED at {:#x}, which the program had unmapped or freed; keep such a range mapped, with PROT_NONE",
+                range.start
+            )),
             _ => refuse(),
         }
     };
