@@ -132,6 +132,22 @@ fn a_childs_stores_before_exec_reach_the_memory_that_it_shares() {
 }
 
 #[test]
+fn a_child_of_vfork_allocates_in_its_parents_heap() {
+    let program = Program::new("childs_blocks.c");
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["blocks"]);
+    }
+}
+
+#[test]
+fn a_handlers_child_inherits_the_descriptors_of_all_threads() {
+    let program = Program::new("handlers_child.c");
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
+        program.agrees(options, &["raise", "mutex", "barrier", "join", "computing"]);
+    }
+}
+
+#[test]
 fn a_threads_child_inherits_mains_descriptors() {
     let program = Program::new("heirs.c");
     for options in ["", "--on-failure continue", "--on-failure restart"] {

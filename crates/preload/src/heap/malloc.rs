@@ -1,7 +1,7 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
 use super::{ALIGNMENT, class, handed, libcs, sealed};
-use crate::base::context::{Flag, in_program, is_child, is_deputy};
+use crate::base::context::{Flag, in_program, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
 use crate::base::layout::{self, Arena};
@@ -36,6 +36,13 @@ enum Heap {
     Sealed,
 }
 
+/// The shared heap, for a process that is no worker.
+pub trait Lender: Sync {
+    /// The block is all zeroes.
+    fn allocate(&self, size: usize, alignment: usize) -> Option<usize>;
+    fn free(&self, block: usize);
+}
+
 /// Whose allocations are not the program's.
 struct Callers {
     libc: Range<usize>,
@@ -44,8 +51,8 @@ struct Callers {
 
 static CALLERS: OnceLock<Callers> = OnceLock::new();
 static IS_UNSHARED: Flag = Flag::new();
-/// Whether this process is a child of `fork` that has allocated memory, which its parent cannot have.
-pub static HAS_CHILD_ALLOCATED: Flag = Flag::new();
+/// In a child of `vfork`, whose stores are its parent's: where it gets blocks that the parent has too.
+pub static LENDER: OnceLock<&dyn Lender> = OnceLock::new();
 /// Whether the executable has [wrappers](super::wrappers) of these functions.
 pub static IS_WRAPPED: Flag = Flag::new();
 /// If so, `realloc` as a library of the program's would call it.
@@ -82,9 +89,6 @@ impl Heap {
             }
             _ => caller,
         };
-        if is_child() {
-            HAS_CHILD_ALLOCATED.set(true);
-        }
         match CALLERS.get() {
             // The loader comes first: it may be making room for the thread-local data that the rest looks at.
             Some(callers) if !callers.loader.contains(&caller) && in_program() && !IS_UNSHARED.get() => {
@@ -94,6 +98,7 @@ impl Heap {
                     Self::Shared
                 }
             }
+            Some(callers) if !callers.loader.contains(&caller) && LENDER.get().is_some() => Self::Shared,
             Some(callers) if callers.libc.contains(&caller) && is_deputy() => Self::Libcs,
             _ => Self::Native,
         }
@@ -113,7 +118,7 @@ impl Heap {
     fn allocate(self, size: usize, alignment: usize, zeroed: bool) -> Block {
         let ours = match self {
             Self::Shared => {
-                return super::allocate(size, alignment, zeroed).map_or_else(exhausted, |block| block as _);
+                return allocate_shared(size, alignment, zeroed).map_or_else(exhausted, |block| block as _);
             }
             Self::Libcs => libcs::allocate(size.max(alignment)),
             Self::Native | Self::Sealed => None,
@@ -128,6 +133,13 @@ impl Heap {
             None if alignment > ALIGNMENT => __libc_memalign(alignment, size),
             None => __libc_malloc(size),
         }
+    }
+}
+
+fn allocate_shared(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
+    match LENDER.get() {
+        None => super::allocate(size, alignment, zeroed),
+        Some(lender) => lender.allocate(size, alignment),
     }
 }
 
@@ -205,7 +217,7 @@ unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
         }
         // A class leaves room to grow by itself.
         let is_vast = to == Heap::Shared && size > room.max(class::LARGEST);
-        let roomy = is_vast.then(|| super::allocate(super::with_room_to_grow(room, size), ALIGNMENT, false));
+        let roomy = is_vast.then(|| allocate_shared(super::with_room_to_grow(room, size), ALIGNMENT, false));
         let moved = roomy.flatten().map_or_else(|| to.allocate(size, ALIGNMENT, false), |block| block as _);
         if !moved.is_null() {
             moved.copy_from_nonoverlapping(block, room.min(size));
@@ -232,6 +244,7 @@ pub unsafe fn release(block: Block) {
         // SAFETY: the caller's block is null or good.
         Heap::Native => unsafe { __libc_free(block) },
         Heap::Shared if in_program() => super::free(block.addr()),
+        Heap::Shared if let Some(lender) = LENDER.get() => lender.free(block.addr()),
         Heap::Libcs if in_program() || is_deputy() => libcs::free(block.addr()),
         // The caller is a child on its way to `exec`, or a worker on its way out.
         _ => {}

@@ -3,7 +3,8 @@
 //! It is no worker, and cannot fetch pages. So it closes all shared memory, and asks its parent for each page
 //! that it touches. The parent does nothing else until the child has gone, and so gives it memory as of the `fork`.
 //!
-//! The child sends back the pages that it has changed, since some of its stores are its parent's too.
+//! The child sends back the pages that it has changed, since some of its stores are its parent's too. After `vfork` all are, so
+//! it also asks its parent for the blocks that it allocates: a pointer to one of its own would dangle there.
 
 use super::inheritance::Inheritance;
 use crate::base::actions::change_action;
@@ -13,7 +14,7 @@ use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::heap::malloc::HAS_CHILD_ALLOCATED;
+use crate::heap::{self, malloc};
 use crate::remote::descriptors;
 use crate::trap::dispatch;
 use libc::{c_int, c_void};
@@ -24,6 +25,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{SendFlags, send};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -32,7 +34,7 @@ use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any encoded [`Request`].
-const REQUEST_BYTES: usize = 16;
+const REQUEST_BYTES: usize = 32;
 
 /// As long as a job waits before it reports any other deadlock.
 const LONGEST_SLEEP: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
@@ -50,8 +52,14 @@ enum Request {
     Exec,
     /// It has made a thread, which has not been started.
     Thread,
-    /// Followed by the page at this address as it was, and as it is. It says too whether the child has allocated.
-    Changed(usize, bool),
+    /// Followed by the page at this address as it was, and as it is.
+    Changed(usize),
+    /// Answered by the address of a block of zeroes, or by 0.
+    Allocate {
+        size: usize,
+        alignment: usize,
+    },
+    Free(usize),
     /// It has work of its own, and ends.
     Refused,
 }
@@ -74,10 +82,16 @@ struct Twin {
 /// A page that a child has stored to.
 pub struct Change {
     pub address: usize,
-    /// Whether it may point to what the child has allocated, as after `setenv`.
-    pub may_dangle: bool,
     pub before: Box<PageBytes>,
     pub after: Box<PageBytes>,
+}
+
+/// What a child has done to memory.
+#[derive(Default)]
+pub struct Legacy {
+    pub changes: Vec<Change>,
+    /// The blocks that it has both allocated and freed. They must not be dealt again until the changes are made.
+    pub freed: Vec<usize>,
 }
 
 static CHILD: OnceLock<Child> = OnceLock::new();
@@ -133,15 +147,18 @@ fn status_of(descriptor: c_int) -> Option<libc::stat> {
     }
 }
 
-/// Keeps what the child has done so far from its parent. A real `vfork` would not have run the handlers of `pthread_atfork`.
-pub fn forget_changes() {
-    CHILD.get().inspect(|child| child.update_twins(|_| (), |_| ()));
-    HAS_CHILD_ALLOCATED.set(false);
+/// For a child of `vfork`. What it has done so far is kept from its parent: a real one would not have run the handlers of `pthread_atfork`.
+pub fn share_parents_memory() {
+    if let Some(child) = CHILD.get() {
+        child.update_twins(|_| (), |_| ());
+        malloc::LENDER.get_or_init(|| child);
+    }
 }
 
 /// Answers a child until it has called `exec`, and stops the job if it goes elsewhere.
-pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
-    let (mut message, mut tried_exec, mut changes) = ([0; REQUEST_BYTES], false, Vec::new());
+pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Legacy {
+    let (mut message, mut tried_exec) = ([0; REQUEST_BYTES], false);
+    let (mut legacy, mut lent) = (Legacy::default(), BTreeSet::new());
     let receive_page = || {
         let mut page = Box::new([0; PAGE_SIZE]);
         (retry_on_intr(|| rustix::io::read(child, &mut *page)) == Ok(PAGE_SIZE)).then_some(page)
@@ -157,17 +174,24 @@ pub fn serve(child: &OwnedFd, process: libc::pid_t) -> Vec<Change> {
             Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
             Request::Exec => tried_exec = true,
             Request::Thread => may_spin = true,
-            Request::Changed(address, may_dangle) => {
+            Request::Changed(address) => {
                 let pages = receive_page().zip(receive_page());
-                changes.extend(pages.map(|(before, after)| Change { address, may_dangle, before, after }));
+                legacy.changes.extend(pages.map(|(before, after)| Change { address, before, after }));
             }
+            Request::Allocate { size, alignment } => {
+                let block = heap::allocate(size, alignment, true);
+                lent.extend(block);
+                _ = retry_on_intr(|| send(child, &block.unwrap_or(0).to_ne_bytes(), SendFlags::NOSIGNAL));
+            }
+            // libc's own globals, which are not sent back, may still point to any other.
+            Request::Free(block) => legacy.freed.extend(lent.take(&block)),
             Request::Refused => refuse_fork(),
         }
     }
     if !tried_exec {
         refuse_fork();
     }
-    changes
+    legacy
 }
 
 /// A child that sleeps for long, as in opening a named pipe or filling a pipe, may be waiting for its parent to return from `fork`.
@@ -206,7 +230,36 @@ extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc
     }
 }
 
+impl malloc::Lender for Child {
+    fn allocate(&self, size: usize, alignment: usize) -> Option<usize> {
+        self.tell(Request::Allocate { size, alignment });
+        // It may lie on the program's stack, whose page must be fetched first.
+        let mut answer = [0; size_of::<usize>()];
+        retry_on_intr(|| rustix::io::read(&self.parent, std::hint::black_box(&mut answer))).ok()?;
+        let block = Some(usize::from_ne_bytes(answer)).filter(|&block| block != 0)?;
+        // The parent has just cleared it, and some of its pages may have been fetched before.
+        for twin in self.twins() {
+            let [start, end] =
+                [block, block + size].map(|edge| edge.saturating_sub(twin.address).min(PAGE_SIZE));
+            twin.bytes[start..end].fill(0);
+            // SAFETY: that page has been fetched, and those bytes are the block's.
+            unsafe { ((twin.address + start) as *mut u8).write_bytes(0, end - start) };
+        }
+        Some(block)
+    }
+
+    fn free(&self, block: usize) {
+        self.tell(Request::Free(block));
+    }
+}
+
 impl Child {
+    fn twins(&self) -> impl Iterator<Item = &'static mut Twin> {
+        // SAFETY: twins are never unmapped, and the child has one thread.
+        let follow = |link: *mut Twin| unsafe { link.as_mut() };
+        std::iter::successors(follow(self.latest.load(Relaxed)), move |twin| follow(twin.earlier))
+    }
+
     fn is_shared(&self, address: usize) -> bool {
         self.shared.iter().chain([&VIEWS]).any(|range| range.contains(&address))
     }
@@ -255,9 +308,7 @@ impl Child {
 
     /// Brings each twin that differs from its page up to date, and hands it to `before` and `after` that.
     fn update_twins(&self, before: impl Fn(&Twin), after: impl Fn(&Twin)) {
-        let mut next = self.latest.load(Relaxed);
-        // SAFETY: twins are never unmapped, and the child has one thread.
-        while let Some(twin) = unsafe { next.as_mut() } {
+        for twin in self.twins() {
             // SAFETY: it has been fetched.
             let page = unsafe { &*(twin.address as *const PageBytes) };
             if *page != twin.bytes {
@@ -265,7 +316,6 @@ impl Child {
                 twin.bytes.copy_from_slice(page);
                 after(twin);
             }
-            next = twin.earlier;
         }
     }
 
@@ -274,7 +324,7 @@ impl Child {
         let send_twin =
             |twin: &Twin| _ = retry_on_intr(|| send(&self.parent, &twin.bytes, SendFlags::NOSIGNAL));
         let announce = |twin: &Twin| {
-            self.tell(Request::Changed(twin.address, HAS_CHILD_ALLOCATED.get()));
+            self.tell(Request::Changed(twin.address));
             send_twin(twin);
         };
         self.update_twins(announce, send_twin);

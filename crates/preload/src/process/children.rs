@@ -3,7 +3,7 @@
 //! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`child`]).
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
-use super::child::{self, Birth, Change};
+use super::child::{self, Birth, Change, Legacy};
 use super::fork_handlers;
 use super::inheritance::Inheritance;
 use crate::base::commons::{List, Place, Record};
@@ -95,10 +95,11 @@ fn fork_and_list(frames: Option<usize>) -> pid_t {
     // On a private stack, so that the program's stays as it is for the child to fetch.
     runtime::on_private_stack(move || runtime::privately(|| fork_and_serve(private))).map_or_else(
         fail,
-        |(child, changes)| {
+        |(child, Legacy { changes, freed })| {
             changes.iter().for_each(|change| take_stores(change, frames.map(|frames| own.start..frames)));
+            freed.into_iter().for_each(crate::heap::free);
             if child == 0 && frames.is_some() {
-                child::forget_changes();
+                child::share_parents_memory();
             }
             list(child);
             child
@@ -109,8 +110,8 @@ fn fork_and_list(frames: Option<usize>) -> pid_t {
 /// Makes those of a child's stores that would have been to its parent's memory. After `vfork` that is all of it but the stack
 /// `below` the caller, where this function's own frame is.
 fn take_stores(change: &Change, below: Option<Range<usize>>) {
-    let Change { address, may_dangle, before, after } = change;
-    let is_all_shared = below.is_some() && !may_dangle && !layout::COMMONS.contains(address);
+    let Change { address, before, after } = change;
+    let is_all_shared = below.is_some() && !layout::COMMONS.contains(address);
     if !is_all_shared && !mappings::is_shared_with_children(*address) {
         return;
     }
@@ -121,7 +122,7 @@ fn take_stores(change: &Change, below: Option<Range<usize>>) {
     }
 }
 
-fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Vec<Change>), c_int> {
+fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Legacy), c_int> {
     let (to_child, to_parent) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
             .map_err(|_| libc::EAGAIN)?;
@@ -137,7 +138,7 @@ fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Vec<Change>), c_int> {
     drop(FOR_CHILD.take());
     match child {
         ..0 => Err(error.raw_os_error().unwrap_or(libc::EAGAIN)),
-        0 => Ok((child, Vec::new())),
+        0 => Ok((child, Legacy::default())),
         1.. => Ok((child, child::serve(&to_child, child))),
     }
 }

@@ -94,8 +94,7 @@ impl Inheritance {
             return None;
         }
         let gather = || {
-            // A handler cannot take the lock of the leases.
-            let mut owners = if runtime::in_handler() { [MAIN].into() } else { descriptors::owners() };
+            let mut owners = descriptors::owners();
             owners.remove(&me());
             let mut all = (!owners.is_empty()).then(Self::default)?;
             for owner in owners {
