@@ -8,6 +8,7 @@ use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE};
 use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{self, Job, Mode, Regime};
+use lockclock_protocol::race::OnRace;
 use std::io::IsTerminal;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -66,6 +67,10 @@ pub struct RunOptions {
     // Off, since a page then has one writer at a time; use it for a program with data races (journal 1320).
     #[arg(long)]
     pub strict: bool,
+    /// What to do when two threads or ranks are found to have stored different values to one byte, with nothing
+    /// to order their stores
+    #[arg(long, value_enum, default_value_t = Races::Stop, overrides_with = "races")]
+    pub races: Races,
     /// What a worker's death does to the job
     #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
     pub on_failure: OnFailure,
@@ -180,6 +185,15 @@ pub enum Resume {
     BeforeSignal,
 }
 
+/// The values of `--races`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Races {
+    /// Name the data, and stop if that leaves a word which nobody stored, or once more than 64 bytes have raced
+    Stop,
+    /// Name the data, and go on
+    Warn,
+}
+
 /// The values of `--on-failure`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum OnFailure {
@@ -201,6 +215,15 @@ impl RunOptions {
     /// Whether a summary is to be shown at exit.
     pub fn wants_summary(&self) -> bool {
         self.summary || (!self.quiet && std::io::stderr().is_terminal())
+    }
+
+    /// What the job does about data races.
+    pub fn on_race(&self) -> OnRace {
+        match self.races {
+            _ if self.strict => OnRace::Forgive,
+            Races::Stop => OnRace::Stop,
+            Races::Warn => OnRace::Warn,
+        }
     }
 
     fn limits(&self) -> Limits {

@@ -6,4 +6,4 @@ pub mod note;
 pub mod policy;
 mod trusted;
 
-pub use trusted::{Symbols, name_of_input};
+pub use trusted::{RACING_GLOBALS, Symbols, name_of_input};

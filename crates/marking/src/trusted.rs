@@ -34,6 +34,9 @@ struct Entry {
     reason: &'static str,
 }
 
+/// The globals on which these libraries race by themselves, to no harm. Every function of the reference CBLAS sets and clears these.
+pub const RACING_GLOBALS: [&str; 2] = ["CBLAS_CallFromC", "RowMajorStrg"];
+
 const ENTRIES: &[Entry] = &[
     Entry {
         names: "liblockclock linux-vdso",

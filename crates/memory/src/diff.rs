@@ -215,6 +215,12 @@ impl PageDiff {
         self.part(self.layers[self.layers.partition_point(|layer| layer.stamp <= stamp)..].to_vec())
     }
 
+    /// The bytes whose stamp is chosen.
+    #[must_use]
+    pub fn stamped(&self, is_chosen: impl Fn(Stamp) -> bool) -> Self {
+        self.part(self.layers.iter().filter(|layer| is_chosen(layer.stamp)).cloned().collect())
+    }
+
     /// Drops the bytes for which `by` has a stamp at least as late.
     pub fn drop_covered(&mut self, by: &Self) {
         let mut later = Bitmap::EMPTY;

@@ -88,6 +88,13 @@ impl EncodedDiff {
         }
     }
 
+    /// One page's diff.
+    pub fn get(&self, page: Page) -> Option<PageDiff> {
+        let (mut diff, (_, bytes)) = (PageDiff::default(), self.encoded().find(|&(it, _)| it == page)?);
+        wire::decode(bytes, &mut diff).expect("it has been checked");
+        Some(diff)
+    }
+
     fn note(&mut self, page: Page, len: usize, latest: Stamp) {
         self.index.push((page, self.bytes.len()));
         self.len += len;

@@ -7,6 +7,7 @@
 
 mod address;
 mod changes;
+mod clash;
 mod diff;
 mod encoded_diff;
 mod excerpts;
@@ -20,6 +21,7 @@ mod wire;
 
 pub use address::{Address, BLOCK_PAGES, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageSet, runs};
 pub use changes::{Changes, IntoDiffs};
+pub use clash::Clash;
 pub use diff::PageDiff;
 pub use encoded_diff::EncodedDiff;
 pub use excerpts::Excerpts;

@@ -32,11 +32,26 @@ impl Stamp {
         let mask = (1 << Self::WRITER_BITS) - 1;
         Self(((self.0 | mask) + 1) | (u64::from(writer) & mask))
     }
+
+    /// The time without the writer.
+    pub fn tick(self) -> u64 {
+        self.0 >> Self::WRITER_BITS
+    }
+
+    /// The latest stamp of a tick.
+    pub fn last_of(tick: u64) -> Self {
+        Self(((tick + 1) << Self::WRITER_BITS) - 1)
+    }
+
+    /// Whether it names this writer. Some writers share a name.
+    pub fn names(self, writer: u32) -> bool {
+        (self.0 ^ u64::from(writer)).trailing_zeros() >= Self::WRITER_BITS
+    }
 }
 
 /// The time, a dot, and the writer.
 impl std::fmt::Display for Stamp {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}.{}", self.0 >> Self::WRITER_BITS, self.0 % (1 << Self::WRITER_BITS))
+        write!(f, "{}.{}", self.tick(), self.0 % (1 << Self::WRITER_BITS))
     }
 }

@@ -7,6 +7,7 @@ use crate::standing::Standing;
 use lockclock_marking::policy::Policy;
 use lockclock_protocol::disk::Opening;
 use lockclock_protocol::job::Job;
+use lockclock_protocol::race::OnRace;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -18,6 +19,8 @@ pub struct Plan {
     pub job: Job,
     /// `--strict` and `--trust`, which only the workers need.
     pub policy: Policy,
+    /// What the job does about data races.
+    pub races: OnRace,
     /// Whether `job.workers_per_node` is to be replaced by the number of a node's cores.
     pub fill_cores: bool,
     /// The job's secret.

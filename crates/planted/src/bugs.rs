@@ -240,6 +240,42 @@ pub enum Bug {
     BiasHidesStalePages,
     /// A checkpoint is cut without a round, and misses the releases that are on their way to the pages.
     CutMissesRelease,
+    /// No race is found where another node's bytes arrive over a store that has yet to be published.
+    BuriedStoreUnseen,
+    /// Nor where a worker's stores to a private copy go to an image that has changed meanwhile.
+    StaleCopyUnseen,
+    /// Nor where two nodes' updates cross.
+    CrossedUpdatesUnseen,
+    /// Nor where the owner has something else than an update was written over.
+    OverwrittenWordsUnread,
+    /// Nor where the home has a later byte than a publication was written over.
+    HomeFindsNoRace,
+    /// An update counts as crossing one that was answered long ago.
+    AnsweredUpdateCrossed,
+    /// An owner is taken to have all that a writer has heard from third nodes.
+    HearsayTakenForProof,
+    /// A publication races with whatever its home has, though its writer had seen that.
+    SeenStampsIgnored,
+    /// Or with bytes whose stamps a collapse has raised.
+    CollapsedStampsTakenForProof,
+    /// Or with bytes that its writer had from their owner, without stamps.
+    ProvisionalStampsTakenForProof,
+    /// Or with a later publication of the same node, which has overtaken it.
+    OwnStampsTakenForRivals,
+    /// Or with a later section of the same node, which has been written back.
+    OwnSectionTakenForRival,
+    /// A trusted library's races on its own globals count as the program's.
+    TrustedLibraryBlamed,
+    /// A job goes on with a word that nobody stored.
+    TornWordTolerated,
+    /// A byte counts anew each time that it races.
+    RacedBytesCountedAgain,
+    /// The bytes that different nodes have seen race are not added up.
+    RacesNotAddedUp,
+    /// A node lets the program go on, while its word of a fatal race is on its way.
+    ProgramOutrunsItsRace,
+    /// That word is not repeated in a new epoch.
+    FatalRaceToldOnce,
     /// A checkpoint is cut while some of a barrier's waiters have yet to hear that they have passed.
     CutSplitsBarrier,
     /// A checkpoint is committed while its shares are on their way to their other holders.

@@ -28,5 +28,5 @@ pub use types::ids::{
     CondId, Epoch, LockId, Machine, NodeId, STACK_AREAS, ShardId, Slot, Time, WaitId, WorkerId,
 };
 pub use types::limits::Limits;
-pub use types::{call, job};
+pub use types::{call, job, race};
 pub use wire::request;

@@ -48,7 +48,9 @@ impl Run<'_> {
             thread::sleep(Duration::from_millis(10));
         };
         let output = fs::read_to_string(self.folder.join("stdout"))?;
-        if status.success() && output == "right\n" {
+        if String::from_utf8_lossy(&fs::read(self.folder.join("stderr"))?).contains("lockclock: data race") {
+            return Ok(Outcome::Wrong("it was blamed for a race, and has none".into()));
+        } else if status.success() && output == "right\n" {
             return Ok(Outcome::Right { lost_a_node });
         }
         let kill =

@@ -308,9 +308,8 @@ fn atomics_in_generated_code_lose_no_update() {
 
 #[test]
 fn a_page_comes_from_its_last_writer_whatever_that_is_doing() {
-    for story in ["waits", "straddle"] {
-        run_unpolled("--nodes 3 --count-main", story);
-    }
+    run_unpolled("--nodes 3 --count-main", "waits");
+    run_unpolled("--nodes 3 --count-main --strict", "straddle");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod pipeline;
 mod ports;
 pub mod preflight;
 mod profile;
+mod races;
 mod record;
 mod rejoining;
 mod report;

@@ -13,6 +13,7 @@ use lockclock_node::program::Earlier;
 use lockclock_node::seal::{JobKey, fingerprint, random};
 use lockclock_node::standing::Standing;
 use lockclock_protocol::job::{Job, Mode};
+use lockclock_protocol::race::OnRace;
 use lockclock_protocol::restart::Incarnation;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,7 @@ pub struct Setting {
     pub job: Job,
     pub program: Vec<OsString>,
     pub policy: Policy,
+    races: OnRace,
     pub allow_deadlock: bool,
     /// Whether the first machine must always know all nodes' figures, since it is to show them even if it is interrupted.
     pub is_watched: bool,
@@ -144,6 +146,7 @@ impl Setting {
             job,
             program: program.into(),
             policy: crate::options::policy(options.strict, &options.trust),
+            races: options.on_race(),
             allow_deadlock: options.allow_deadlock,
             is_watched: options.wants_summary() || options.profile,
             key,
@@ -190,9 +193,12 @@ impl Setting {
         Ok(Plan {
             job: self.job.clone(),
             policy: self.policy.clone(),
+            races: self.races,
             fill_cores: self.fill_cores,
             key: self.key.clone(),
-            identity: fingerprint(format!("{description} {options:?} {:?}", self.policy).as_bytes()),
+            identity: fingerprint(
+                format!("{description} {options:?} {:?}", (&self.policy, self.races)).as_bytes(),
+            ),
             addresses: match &self.incarnation {
                 Some((_, addresses)) => addresses.clone(),
                 None => self.cluster.addresses(self.job.nodes_per_host, port)?,

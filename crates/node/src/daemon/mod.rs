@@ -113,7 +113,8 @@ impl<'a> Daemon<'a> {
             format!("/proc/{}/fd/{}", std::process::id(), image.as_fd().as_raw_fd()).into();
         let boot = u64::from_le_bytes(random());
         let mut node =
-            Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now());
+            Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now())
+                .with_races(plan.races);
         if plan.standing != crate::standing::Standing::Any {
             node.only_found();
         }
@@ -465,6 +466,7 @@ impl<'a> Daemon<'a> {
             }
             Event::Start { .. } => {}
             Event::PageLost(page) => info!(address = page.start().0, "a page that is needed has been lost"),
+            Event::Raced(address) => info!(address = address.0, "a data race has been found"),
             Event::Warning(text) => self.launcher.tell(Notice::Warning(text)),
             Event::Died(death) => self.launcher.tell(Notice::Died(death)),
             Event::NewView { lost, joined, .. } => {

@@ -8,6 +8,8 @@ use super::stream_words::{Notes, Words};
 use libc::{c_int, c_void};
 use lockclock::interpose::Next;
 use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::race::{Kind, Label};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::CStr;
@@ -273,10 +275,12 @@ pub fn keep_locale(locale: usize) {
     note_kept(locale);
 }
 
+/// The runtime changes such a count with no lock, as it puts the locale in force for this worker. That race is not the program's.
 fn note_kept(locale: usize) {
-    if layout::is_heap(locale) && locales().is_some() {
-        KEPT.with(move |kept| kept.insert(locale));
+    if layout::is_heap(locale) && locales().is_some() && KEPT.with(move |kept| kept.insert(locale)) {
         HAS_KEPT.set(true);
+        let count = Address(locale as u64)..Address((locale + size_of::<i32>()) as u64);
+        runtime::label(Label { range: count, kind: Kind::Trusted });
     }
 }
 

@@ -1,6 +1,6 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
-use super::{ALIGNMENT, class, handed, libcs, sealed};
+use super::{ALIGNMENT, class, handed, labels, libcs, sealed};
 use crate::base::context::{Flag, in_program, is_deputy};
 use crate::base::image;
 use crate::base::interposers::with_caller;
@@ -115,10 +115,11 @@ impl Heap {
         }
     }
 
-    fn allocate(self, size: usize, alignment: usize, zeroed: bool) -> Block {
+    fn allocate(self, size: usize, alignment: usize, zeroed: bool, caller: usize) -> Block {
         let ours = match self {
             Self::Shared => {
-                return allocate_shared(size, alignment, zeroed).map_or_else(exhausted, |block| block as _);
+                return allocate_shared(size, alignment, zeroed, caller)
+                    .map_or_else(exhausted, |block| block as _);
             }
             Self::Libcs => libcs::allocate(size.max(alignment)),
             Self::Native | Self::Sealed => None,
@@ -136,9 +137,9 @@ impl Heap {
     }
 }
 
-fn allocate_shared(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
+fn allocate_shared(size: usize, alignment: usize, zeroed: bool, caller: usize) -> Option<usize> {
     match LENDER.get() {
-        None => super::allocate(size, alignment, zeroed),
+        None => super::allocate(size, alignment, zeroed).inspect(|&block| labels::note(block, size, caller)),
         Some(lender) => lender.allocate(size, alignment),
     }
 }
@@ -161,16 +162,17 @@ with_caller! {
 }
 
 extern "C" fn allocate(size: usize, caller: usize) -> Block {
-    Heap::for_caller(caller).allocate(size, ALIGNMENT, false)
+    Heap::for_caller(caller).allocate(size, ALIGNMENT, false, caller)
 }
 
 extern "C" fn allocate_zeroed(count: usize, size: usize, caller: usize) -> Block {
-    Heap::for_caller(caller).allocate(count.saturating_mul(size), ALIGNMENT, true)
+    Heap::for_caller(caller).allocate(count.saturating_mul(size), ALIGNMENT, true, caller)
 }
 
 extern "C" fn allocate_aligned(alignment: usize, size: usize, caller: usize) -> Block {
     let alignment = alignment.max(ALIGNMENT).checked_next_power_of_two();
-    alignment.map_or_else(exhausted, |alignment| Heap::for_caller(caller).allocate(size, alignment, false))
+    alignment
+        .map_or_else(exhausted, |alignment| Heap::for_caller(caller).allocate(size, alignment, false, caller))
 }
 
 extern "C" fn allocate_pages(size: usize, caller: usize) -> Block {
@@ -204,7 +206,7 @@ unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
     // SAFETY: the caller's block is null or good, and the new one is at least `size` long.
     unsafe {
         if block.is_null() {
-            return to.allocate(size, ALIGNMENT, false);
+            return to.allocate(size, ALIGNMENT, false, caller);
         } else if from == Heap::Native && to != Heap::Shared {
             return __libc_realloc(block, size);
         } else if size == 0 {
@@ -217,8 +219,10 @@ unsafe extern "C" fn resize(block: Block, size: usize, caller: usize) -> Block {
         }
         // A class leaves room to grow by itself.
         let is_vast = to == Heap::Shared && size > room.max(class::LARGEST);
-        let roomy = is_vast.then(|| allocate_shared(super::with_room_to_grow(room, size), ALIGNMENT, false));
-        let moved = roomy.flatten().map_or_else(|| to.allocate(size, ALIGNMENT, false), |block| block as _);
+        let roomy =
+            is_vast.then(|| allocate_shared(super::with_room_to_grow(room, size), ALIGNMENT, false, caller));
+        let moved =
+            roomy.flatten().map_or_else(|| to.allocate(size, ALIGNMENT, false, caller), |block| block as _);
         if !moved.is_null() {
             moved.copy_from_nonoverlapping(block, room.min(size));
             release(block);

@@ -4,6 +4,7 @@ mod cache;
 mod class;
 mod depot;
 mod handed;
+mod labels;
 mod large;
 pub mod libcs;
 pub mod malloc;

@@ -102,6 +102,7 @@ pub fn refuse_private_routine(routine: usize) {
 /// # Safety
 /// Nothing in this process may have used them yet.
 unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> bool, is_first: bool) {
+    crate::trust::label(object);
     bypasses::bind_aliases(object);
     heap::wrappers::note_programs(object);
     compilers::set_aside(object);

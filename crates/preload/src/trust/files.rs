@@ -43,7 +43,7 @@ pub fn policy() -> &'static Policy {
     runtime::privately(|| &*POLICY)
 }
 
-fn class_of(file: &Object) -> Class {
+pub fn class_of(file: &Object) -> Class {
     if file.name.is_empty() { EXECUTABLE.clone() } else { class_at(&file.name.to_string_lossy(), None, file) }
 }
 
@@ -51,6 +51,20 @@ fn class_at(path: &str, alias: Option<&str>, file: &Object) -> Class {
     let symbols: Symbols =
         &|test| file.names().any(|(name, kind)| test(name.to_bytes(), kind != Definition::None));
     classify(path, alias, note::verdict_in_segments(file.notes()), symbols, &POLICY, sharing())
+}
+
+/// Whether a file is trusted by its name, and so has none of the program's globals. An executable that only `--trust` names has.
+pub fn is_trusted_library(file: &Object) -> bool {
+    let symbols: Symbols =
+        &|test| file.names().any(|(name, kind)| test(name.to_bytes(), kind != Definition::None));
+    let is_trusted = |path: &str, policy: &Policy| {
+        matches!(classify(path, None, None, symbols, policy, sharing()), Class::Trusted(_))
+    };
+    if file.name.is_empty() {
+        std::env::current_exe().is_ok_and(|path| is_trusted(&path.to_string_lossy(), &Policy::default()))
+    } else {
+        is_trusted(&file.name.to_string_lossy(), &POLICY)
+    }
 }
 
 fn sharing() -> Sharing {

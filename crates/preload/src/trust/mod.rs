@@ -13,10 +13,12 @@ mod files;
 mod gates;
 mod generated;
 mod inline_copies;
+mod labels;
 pub mod reentry;
 pub mod strict;
 
 pub use files::{note_search, policy};
+pub use labels::label;
 
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_child};
 use crate::base::signature::Argument;

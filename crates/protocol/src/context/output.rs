@@ -5,7 +5,7 @@ use crate::types::view::Member;
 use crate::wire::request::Reply;
 use crate::wire::{Peer, PeerError};
 use crate::{Epoch, WorkerId};
-use lockclock_memory::Page;
+use lockclock_memory::{Address, Page};
 
 /// What a node asks of its driver.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +51,8 @@ pub enum Event {
     Died(Death),
     /// This node has asked that the job be stopped, since it needs a page whose only copy has died.
     PageLost(Page),
+    /// This node has found a data race on this byte, and has told the coordinator.
+    Raced(Address),
     /// This node has entered a later epoch.
     NewView {
         /// The epoch.

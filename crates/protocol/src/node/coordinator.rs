@@ -131,6 +131,7 @@ impl Coordinator {
                 self.next.answers.push((from, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }
             ToCoordinator::MeshWantsRound(mesh) => self.next.meshes.push((mesh, from)),
+            ToCoordinator::Raced(race) => cx.judge_race(*race, registry),
             ToCoordinator::WantToSave => self.saves.handle_wish(cx),
             ToCoordinator::ExpectsSaves => self.saves.handle_answer(cx),
             ToCoordinator::RoundIsDue => self.roundless = cx.job.limits.barriers_per_round,

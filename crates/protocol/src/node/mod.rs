@@ -26,6 +26,7 @@ use crate::disk::{DiskTask, Done};
 use crate::membership::{Membership, Turn, is_control_packet};
 use crate::transport::{Links, Refusal};
 use crate::types::job::{Ending, Exit, Job, Shortage};
+use crate::types::race::OnRace;
 use crate::types::view::View;
 use crate::wire::Peer;
 use crate::wire::request::Request;
@@ -86,6 +87,7 @@ pub struct Node {
     #[getset(get = "pub")]
     traffic: Traffic,
     data: Option<Data>,
+    races: OnRace,
 }
 
 impl Node {
@@ -111,6 +113,7 @@ impl Node {
             events: VecDeque::new(),
             traffic: Traffic::default(),
             data: None,
+            races: OnRace::default(),
         }
     }
 
@@ -123,6 +126,12 @@ impl Node {
     /// Keeps a new node out of a job that has formed without it.
     pub fn only_found(&mut self) {
         self.membership.only_found();
+    }
+
+    /// Says what a new node does about data races. All nodes of a job do the same.
+    #[must_use]
+    pub fn with_races(self, races: OnRace) -> Self {
+        Self { races, ..self }
     }
 
     /// Takes a packet that the process in `from` is known to have sent.
@@ -368,7 +377,8 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         } else {
             self.membership.configuration().view().clone()
         };
-        let engine = Engine::new(me, job.clone(), view.clone(), image, self.data);
+        let mut engine = Engine::new(me, job.clone(), view.clone(), image, self.data);
+        engine.set_races(self.races);
         self.service = Some(Service::new(me, engine, Links::new(me, job, self.packet_limit), &view));
     }
 

@@ -195,6 +195,12 @@ impl Registry {
         (0..).map(WorkerId).zip(&self.workers).filter(|(_, it)| it.exposure == Exposure::Cut).map(|it| it.0)
     }
 
+    /// The name of the region that has this byte.
+    pub(crate) fn region_at(&self, address: Address) -> Option<&str> {
+        let has_it = |(start, bytes): &(Address, u64)| (start.0..start.0 + bytes).contains(&address.0);
+        self.regions.iter().find(|(_, place)| has_it(place)).map(|((_, name), _)| name.as_str())
+    }
+
     /// Where the scratch regions are.
     pub(crate) fn scratch(&self) -> impl Iterator<Item = Range<Address>> {
         let scratch = self.regions.range((Term::Scratch, String::new())..);

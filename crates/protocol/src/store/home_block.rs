@@ -63,6 +63,10 @@ impl HomeBlock {
         self.pages.values().map(PageDiff::latest).fold(Stamp::ZERO, Stamp::max).next(0)
     }
 
+    pub(crate) fn page(&self, page: Page) -> Option<&PageDiff> {
+        self.pages.get(&page)
+    }
+
     pub(crate) fn diffs(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
         self.pages.iter().map(|(&page, diff)| (page, diff))
     }

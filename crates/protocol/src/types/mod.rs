@@ -5,9 +5,11 @@ pub mod byte_set;
 pub mod call;
 pub(crate) mod ids;
 pub mod job;
+pub mod labels;
 pub(crate) mod limits;
 pub(crate) mod news;
 mod node_ids;
+pub mod race;
 pub(crate) mod shared;
 pub mod view;
 

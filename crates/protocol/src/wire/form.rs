@@ -47,6 +47,7 @@ impl WellFormed for Message {
                 | Reservation::Assumed(pages)
                 | Reservation::Cancel(_, pages),
             ) => pages.is_well_formed(),
+            Self::Coordinator(ToCoordinator::Raced(race)) => race.page < Page::END && race.clash.is_sound(),
             Self::Time(time) => time.is_well_formed(),
             Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
@@ -96,7 +97,7 @@ impl WellFormed for ToLockUser {
 impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::Publish(_, changes) | Self::WriteBack(changes) => is_of(block, changes),
+            Self::Publish(_, changes, _) | Self::WriteBack(changes) => is_of(block, changes),
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
             _ => true,
         }
@@ -109,7 +110,9 @@ impl ToPageUser {
             Self::Lent(lent) => lent.contents.is_sound() && lent.time.is_well_formed(),
             Self::Relay { time, .. } => time.is_well_formed(),
             Self::Sharing(ToSharer::Update(_, update)) => {
-                is_of(block, &update.diff) && update.time.is_well_formed()
+                is_of(block, &update.diff)
+                    && update.time.is_well_formed()
+                    && update.beneath.iter().all(|it| is_of(block, &it.words))
             }
             Self::Sharing(ToSharer::Resume(resume)) => resume.time.is_well_formed(),
             Self::Claimed(claimed) => claimed.time.is_well_formed(),

@@ -26,14 +26,15 @@ pub use mail::{Interruption, Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use ordering::{Rank, Reservation, ToArbiter, ToWriter, Want, Wish};
 pub use page::{
-    Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Resume, Sharer, Surrender, ToPageHome,
-    ToPageUser, ToSharer, Update,
+    Beneath, Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Pin, Resume, Seen, Sharer, Surrender,
+    ToPageHome, ToPageUser, ToSharer, Update,
 };
 pub use purpose::Purpose;
 
 use crate::registry::{Ask, Fact};
 use crate::types::byte_set::HeldBytes;
 use crate::types::call::{Barrier, Outcome};
+use crate::types::race::Race;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WaitId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
@@ -190,6 +191,8 @@ pub enum ToCoordinator {
     WantToSave,
     /// In answer to [`FromCoordinator::ExpectSaves`].
     ExpectsSaves,
+    /// The sender has found a data race.
+    Raced(Box<Race>),
 }
 
 /// A worker's arrival at a barrier.

@@ -123,10 +123,20 @@ impl Copies {
         }
     }
 
-    /// Gives what the program has changed in a copy since the last comparison.
-    pub fn compare(&mut self, page: Page, stamp: Stamp, in_section: bool, memory: &impl Memory) -> PageDiff {
+    /// Gives what the program has changed in a copy since the last comparison. If it has, `before` is shown the old twin.
+    pub fn compare(
+        &mut self,
+        page: Page,
+        stamp: Stamp,
+        in_section: bool,
+        before: impl FnOnce(&PageBytes),
+        memory: &impl Memory,
+    ) -> PageDiff {
         let copy = self.copies.get_mut(&page).expect("the page is a copy");
         let diff = PageDiff::diff(&copy.twin, memory.bytes(page), stamp);
+        if !diff.is_empty() {
+            before(&copy.twin);
+        }
         diff.write_to(&mut copy.twin);
         if (in_section || self.faults.is_some()) && !diff.is_empty() {
             copy.changes = copy.changes.saturating_add(1);

@@ -71,6 +71,8 @@ pub(super) struct Writes {
     repeated: Pages,
     /// Bytes written outside any section, which go to the image as soon as the node allows it.
     pub unlocked: Changes,
+    /// What those were written over, on the pages where they come of one comparison.
+    pub beneath: BTreeMap<Page, Box<PageBytes>>,
     /// The bytes of releases that the node may not have taken in yet.
     pub posted: Changes,
 }
@@ -232,7 +234,12 @@ impl Writes {
 
     /// Binds a compared page's changes to every lock held, or to none.
     pub fn bind(&mut self, page: Page, diff: PageDiff) {
-        let Some(innermost) = self.sections.last_mut() else { return self.unlocked.absorb(page, diff) };
+        let Some(innermost) = self.sections.last_mut() else {
+            if !diff.is_empty() {
+                self.beneath.remove(&page);
+            }
+            return self.unlocked.absorb(page, diff);
+        };
         innermost.has_unsaved |= !diff.is_empty();
         let diffs = self.sections.iter_mut().map(|section| section.pages.entry(page).or_default());
         if diff.is_empty() {

@@ -72,7 +72,8 @@ impl World {
         let job = Job { workers_per_node, ..self.job().clone() };
         let image = SharedImage::default();
         self.host_mut(slot).image = image.clone();
-        let mut node = Node::new(slot, job, Box::new(image), boot, self.setup.packet_limit, now);
+        let mut node = Node::new(slot, job, Box::new(image), boot, self.setup.packet_limit, now)
+            .with_races(self.setup.races);
         if let Some(disks) = &self.disks {
             node = node.with_disk(disks.opening, boot);
         }
@@ -157,8 +158,14 @@ impl World {
             node::Event::Died(death) => {
                 assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")
             }
-            node::Event::Warning(text) => self.tally.damaged_disks += u64::from(text.contains("damaged")),
+            node::Event::Warning(text) => {
+                self.tally.damaged_disks += u64::from(text.contains("damaged"));
+                self.warnings.push(text);
+            }
             node::Event::PageLost(_) => self.oracle.borrow_mut().ask_to_stop(),
+            node::Event::Raced(at) => {
+                assert!(self.has_raced, "a race was found at {at:?}, and the program has none")
+            }
             node::Event::NewView { epoch, lost, .. } => {
                 self.tally.views += u64::from(epoch > self.epoch);
                 self.epoch = self.epoch.max(epoch);

@@ -27,6 +27,7 @@ use host::Host;
 use lockclock_memory::Page;
 use lockclock_protocol::job::{Ending, Job};
 use lockclock_protocol::node::Node;
+use lockclock_protocol::race::OnRace;
 use lockclock_protocol::{Epoch, Machine, Slot, WorkerId};
 use network::Network;
 use process::Process;
@@ -59,6 +60,8 @@ pub struct Setup {
     pub unshareable: Vec<Page>,
     /// Whether workers may die, so that releases must leave marks for the oracle.
     pub mortal: bool,
+    /// What the job does about data races.
+    pub races: OnRace,
 }
 
 /// What each worker runs when it starts. A worker without a task waits for [`World::assign`].
@@ -90,6 +93,10 @@ pub struct World {
     /// The pages that workers were waiting for when the job ended.
     wanted_at_end: Vec<Page>,
     last_outcome: Duration,
+    /// Whether a story has made a racing store. Random programs make none.
+    has_raced: bool,
+    /// What the user has been told.
+    pub warnings: Vec<String>,
     tally: Tally,
 }
 
@@ -148,6 +155,8 @@ impl World {
             suspects: BTreeSet::new(),
             allowance: u64::MAX,
             parked: Vec::new(),
+            has_raced: false,
+            warnings: Vec::new(),
             epoch: Epoch::FIRST,
             ending: None,
             wanted_at_end: Vec::new(),

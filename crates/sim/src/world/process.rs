@@ -141,6 +141,20 @@ impl World {
         memory.put_back(at.page(), &page);
     }
 
+    /// A worker stores to a page that is open, though that may race. The oracle is not told, so nobody may load these bytes.
+    pub fn store_racing(&mut self, id: WorkerId, at: Address, bytes: &[u8]) {
+        self.has_raced = true;
+        let memory = &mut self.process(id).memory;
+        let mut page = memory.reach(at.page(), Access::Write).expect("the page is open");
+        page[at.offset()..][..bytes.len()].copy_from_slice(bytes);
+        memory.put_back(at.page(), &page);
+    }
+
+    /// A worker tells its node what some memory is.
+    pub fn label(&mut self, id: WorkerId, label: lockclock_protocol::race::Label) {
+        self.send(id, Ok(through_ring(&Request::Label(label))));
+    }
+
     /// Gives an idle worker something to do.
     pub fn assign(&mut self, id: WorkerId, task: impl FnOnce(Thread) -> Task) {
         assert!(self.is_idle(id), "{id:?} is busy");

@@ -3,6 +3,7 @@
 mod ahead;
 mod conditions;
 mod cuts;
+mod data_races;
 mod detours;
 mod discards;
 mod disks;

@@ -15,6 +15,7 @@ macro_rules! catches {
 use crate::ahead::*;
 use crate::conditions::*;
 use crate::cuts::*;
+use crate::data_races::*;
 use crate::discards::*;
 use crate::disks::*;
 use crate::failures::*;
@@ -120,6 +121,26 @@ catches! {
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
     endless_offers: DeclinedPageOfferedAgain by writers_that_have_evicted_a_page_do_not_keep_each_other_from_publishing,
+    buried_by_update: BuriedStoreUnseen by an_update_that_buries_a_store_is_a_race saying "has not stopped the job",
+    buried_by_fetch: BuriedStoreUnseen by a_fetch_that_buries_a_store_is_a_race saying "has not stopped the job",
+    buried_by_loan: BuriedStoreUnseen by a_loan_that_buries_a_store_is_a_race saying "has not stopped the job",
+    stale_copy: StaleCopyUnseen by a_private_copy_that_buries_a_store_is_a_race saying "has not stopped the job",
+    crossed_updates: CrossedUpdatesUnseen by updates_that_cross_are_a_race saying "has not stopped the job",
+    unread_words: OverwrittenWordsUnread by an_update_that_was_written_over_other_bytes_than_the_owner_has_is_a_race saying "has not stopped the job",
+    blind_home: HomeFindsNoRace by a_publication_that_was_written_over_older_bytes_than_the_home_has_is_a_race saying "has not stopped the job",
+    tolerated_tear: TornWordTolerated by an_update_that_buries_a_store_is_a_race saying "has not stopped the job",
+    separate_counts: RacesNotAddedUp by the_sixty_fifth_byte_stops_the_job_though_another_node_finds_it saying "has not stopped the job",
+    lost_race: FatalRaceToldOnce by a_race_stops_the_job_though_the_coordinator_dies_before_it_hears saying "has not stopped the job",
+    outrun_race: ProgramOutrunsItsRace by neither_rival_goes_on_while_the_word_of_their_race_is_on_its_way saying "has gone on with a torn word",
+    recounted_bytes: RacedBytesCountedAgain by a_few_bytes_may_race_again_and_again_and_are_told_of_once saying "data race",
+    blamed_library: TrustedLibraryBlamed by a_trusted_library_may_race_on_its_own_globals saying "data race",
+    answered_update: AnsweredUpdateCrossed by stores_that_barriers_order_are_no_race saying "the program has none",
+    ignored_sight: SeenStampsIgnored by stores_that_barriers_order_are_no_race saying "the program has none",
+    collapsed_proof: CollapsedStampsTakenForProof by a_stamp_that_a_collapse_has_raised_proves_no_race saying "the program has none",
+    provisional_proof: ProvisionalStampsTakenForProof by an_owner_does_not_race_with_the_bytes_that_it_has_sent_home saying "the program has none",
+    own_section: OwnSectionTakenForRival by a_store_does_not_race_with_its_worker_s_section_that_reaches_the_home_first saying "the program has none",
+    own_publication: OwnStampsTakenForRivals by a_publication_does_not_race_with_its_node_s_next_that_has_overtaken_it saying "the program has none",
+    hearsay: HearsayTakenForProof by an_owner_is_not_held_to_what_a_writer_has_heard_from_a_third_node saying "hearsay",
     dead_grant: DeadLockBytesMerged by a_grant_does_not_bring_back_the_bytes_of_a_discarded_page,
     dead_repeat: DeadBytesKeptPrivately by an_outer_section_does_not_bring_back_the_bytes_of_a_discarded_page,
     lasting_blank: BlankPageKept by a_reader_of_a_discarded_page_s_zeroes_sees_its_first_write,

@@ -5,6 +5,7 @@ use lockclock_protocol::call::{Answer, Barrier, Call, Question};
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, SHARED_BASE};
 use lockclock_protocol::membership::STRANDED_PATIENCE;
 use lockclock_protocol::node::engine::Counters;
+use lockclock_protocol::race::OnRace;
 use lockclock_protocol::types::view::View;
 use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
 use lockclock_sim::program::{Patience, Thread};
@@ -82,6 +83,7 @@ impl Story {
             signals: 0,
             unshareable: Vec::new(),
             mortal: true,
+            races: OnRace::Stop,
         }
     }
 

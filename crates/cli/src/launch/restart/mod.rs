@@ -59,6 +59,7 @@ mod writes;
 use super::cluster::Role;
 use super::event::Interrupted;
 use super::nodes::leftovers::Leftovers;
+use super::races::RaceNames;
 use super::report::{Outcome, Report};
 use super::setting::Setting;
 use super::signals::{self, Scope};
@@ -77,6 +78,7 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
         relay::find_early();
     }
     let has_data = setting.data.is_some();
+    let mut races = RaceNames::new(&setting);
     let outcome = match setting.cluster.role {
         Role::Emulating | Role::Head => head::run(&setting, report)?,
         Role::Member(_) | Role::Task(_) => {
@@ -88,6 +90,7 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
             outcome
         }
     };
+    let outcome = Outcome { ending: races.named(outcome.ending), ..outcome };
     // With `--data`, it says how to go on.
     let is_obvious = !has_data && signals::cause_of(outcome.ending.status).is_some();
     outcome.ending.reason.iter().filter(|_| !is_obvious).for_each(say);

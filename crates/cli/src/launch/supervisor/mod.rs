@@ -414,10 +414,14 @@ impl<'a> Supervisor<'a> {
                 }
                 self.survey.record(*snapshot);
             }
-            Notice::Warning(text) => self.warn("", self.summarizer.names.within(&text)),
+            Notice::Warning(text) => {
+                let text = self.summarizer.races.within(&text);
+                self.warn("", self.summarizer.names.within(&text))
+            }
             Notice::Trouble(text) => self.warn(&format!("on {}: ", self.setting.host(slot)), text),
             Notice::Ended(ending) => {
                 self.survey.at(slot).ended = true;
+                let ending = self.summarizer.races.named(ending);
                 self.end(ending);
             }
             Notice::AwaitsScript => self.ending.iter_mut().for_each(|(_, since)| *since = Stopwatch::start()),

@@ -2,6 +2,7 @@
 
 use super::survey::{Known, Survey};
 use crate::launch::names::Names;
+use crate::launch::races::RaceNames;
 use crate::launch::setting::Setting;
 use crate::status::picture::{self, Failure, LockPicture, NodePicture, Picture, State, WorkerPicture};
 use lockclock_node::snapshot::{LockUse, Snapshot, Wait};
@@ -20,13 +21,21 @@ pub struct Summarizer<'a> {
     setting: &'a Setting,
     addresses: Vec<SocketAddr>,
     pub names: Names,
+    pub races: RaceNames,
     started: Instant,
     pub failures: Vec<Failure>,
 }
 
 impl<'a> Summarizer<'a> {
     pub fn new(setting: &'a Setting, addresses: Vec<SocketAddr>) -> Self {
-        Self { setting, addresses, names: Names::new(setting), started: Instant::now(), failures: Vec::new() }
+        Self {
+            setting,
+            addresses,
+            names: Names::new(setting),
+            races: RaceNames::new(setting),
+            started: Instant::now(),
+            failures: Vec::new(),
+        }
     }
 
     pub fn addresses(&self) -> &[SocketAddr] {

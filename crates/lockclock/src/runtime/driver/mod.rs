@@ -20,8 +20,10 @@ use lockclock_memory::PageMap;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
+use lockclock_protocol::race::Label;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
+use lockclock_protocol::types::labels::Labels;
 use lockclock_protocol::worker::{Arrival, Stance, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Wanted};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
@@ -71,6 +73,8 @@ pub(super) struct Driver {
     spinner: Spinner,
     /// With `--trace` or `--profile`.
     marks: Option<Marks>,
+    /// What the node has been told of shared memory. The node of a job that has gone back is told again.
+    labels: Labels,
 }
 
 struct Current {
@@ -140,7 +144,18 @@ impl Driver {
             asked_for_lock: None,
             spinner: Spinner::default(),
             marks,
+            labels: Labels::default(),
         }
+    }
+
+    /// Tells whether the label is new. If so, it leaves ahead of the next request.
+    pub fn label(&mut self, label: Label) -> bool {
+        let is_new = self.labels.at(label.range.start) != Some(&label);
+        if is_new {
+            self.line.send(&Request::Label(label.clone()));
+            self.labels.add(label);
+        }
+        is_new
     }
 
     pub fn worker(&self) -> &Worker {

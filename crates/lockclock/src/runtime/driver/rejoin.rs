@@ -89,6 +89,7 @@ impl Driver {
         if self.worker.keeps_stores_private() {
             new.keep_stores_private();
         }
+        self.labels.all().for_each(|label| _ = new.label(label));
         (new.begun, new.finished) = (self.begun, std::mem::take(&mut self.finished));
         if let Some(((marks, line), old)) = new.marks().zip(self.marks.take()) {
             marks.inherit(old, line);

@@ -248,6 +248,7 @@ impl Agent {
             return;
         }
         self.clients.end_job();
+        cx.races.forgive();
         let is_leaving = |client: &Client| matches!(client.task, Task::Answer(Question::Leave { .. }));
         for worker in self.clients.select(is_leaving) {
             self.reply(worker, Ok(Answer::Done), Done::default(), cx);

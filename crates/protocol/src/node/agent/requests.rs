@@ -144,9 +144,12 @@ impl Agent {
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
             Request::Mail(..) => unreachable!("the engine gives it to the post"),
-            Request::Interrupt(_) | Request::Cede => unreachable!("the engine takes it out of turn"),
+            Request::Interrupt(_) | Request::Cede | Request::Label(_) | Request::Raced(..) => {
+                unreachable!("the engine takes it out of turn")
+            }
             Request::Exclusive(wish) => {
                 cx.counters.wishes += 1;
+                cx.races.forgive();
                 client.task = Task::Exclusive;
                 self.ordering.ask(worker, wish, self.locks.held_by(worker).last());
             }

@@ -10,12 +10,13 @@ mod disk;
 use super::agent::Agent;
 use super::home::Home;
 use super::post::Post;
-use crate::context::{Context, Event};
+use crate::context::{Context, Event, Races};
 pub use crate::context::{Counters, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::{Ask, Roster};
 use crate::replication::{Data, Startup};
 use crate::types::job::{Death, Ending, Exit, Job, Mode, Shortage};
+use crate::types::race::OnRace;
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, WellFormed};
@@ -61,6 +62,11 @@ impl Engine {
         engine
     }
 
+    /// Says what the job does about data races, before its workers have stored anything.
+    pub(super) fn set_races(&mut self, policy: OnRace) {
+        self.cx.races = Races::new(policy, &self.cx.job);
+    }
+
     /// Enters a later epoch.
     pub fn handle_view(&mut self, view: View) {
         match self.startup {
@@ -91,6 +97,10 @@ impl Engine {
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
                 Request::Interrupt(kind) => self.agent.ordering.interrupt(worker, kind, &mut self.cx),
                 Request::Cede => self.agent.ordering.cede(worker, &mut self.cx),
+                Request::Label(label) if request.is_in_range() => self.cx.races.label(label),
+                Request::Raced(page, clash) if request.is_in_range() => {
+                    self.cx.note_clash(page, self.cx.races.are_sought_on(page).then_some(clash))
+                }
                 request => self.agent.handle_request(worker, request, &mut self.cx),
             }
             self.run();
@@ -244,6 +254,7 @@ impl Engine {
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
+        self.cx.repeat_fatal_race();
         let (facts, tombstones) = (self.agent.facts, self.cx.dead_bytes.tombstones());
         self.cx.broadcast_once_synced(&Message::Reported { facts, tombstones });
         for (from, epoch, message) in std::mem::take(&mut self.early) {

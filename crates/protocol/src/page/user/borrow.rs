@@ -5,6 +5,7 @@
 //! it has seen every update that the bytes include, and whoever sends a later one has seen its time.
 
 use super::PageUser;
+use super::races::find_buried;
 use super::state::State::{Absent, Fetching, Shared};
 use crate::NodeId;
 use crate::context::Context;
@@ -96,7 +97,9 @@ impl PageUser {
             // Workers may still be writing an old copy, and what they have written stays.
             match cached.twins.get(page) {
                 Some(twin) => {
-                    cx.image.store(page, &PageDiff::diff(twin, &bytes, Stamp::ZERO));
+                    let news = PageDiff::diff(twin, &bytes, Stamp::ZERO);
+                    find_buried(page, &news, twin, cx);
+                    cx.image.store(page, &news);
                     cached.twins.insert(page, &bytes);
                 }
                 None => cx.image.write(page.start(), &bytes),
@@ -104,6 +107,7 @@ impl PageUser {
         }
         cached.drop_frames(pages);
         cached.resident |= pages;
+        cached.hearsay &= !pages;
         self.recent_diffs.retain(|&page, _| page.block() != block || !pages.contains(page));
         cx.counters.pages_fetched += pages.len() as u64;
         self.end_fetch(block, lent.asked, cx);

@@ -5,7 +5,7 @@
 //! epoch. Those that go to a sharer hold in any epoch, for as long as that node lives.
 
 use crate::context::Context;
-use crate::wire::{Claim, Pin, RequestId, Surrender, ToPageHome};
+use crate::wire::{Claim, Pin, RequestId, Seen, Surrender, ToPageHome};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, EncodedDiff, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,7 @@ pub(super) enum Sent {
     Publish {
         diff: Arc<EncodedDiff>,
         oldest: Stamp,
+        seen: Seen,
     },
     Claim(Claim),
     /// This node has accepted an offer, which it answers once the home knows.
@@ -27,7 +28,8 @@ pub(super) enum Sent {
     Surrender(Arc<Surrender>),
     Pin(Pin),
     Clear(PageSet),
-    Update(NodeId),
+    /// With the stamp of its bytes.
+    Update(NodeId, Stamp),
     Pause(NodeId),
     Offer(NodeId, PageSet),
 }
@@ -39,7 +41,7 @@ impl Sent {
     }
 
     fn published(&self) -> Option<(&EncodedDiff, Stamp)> {
-        if let Self::Publish { diff, oldest } = self { Some((diff, *oldest)) } else { None }
+        if let Self::Publish { diff, oldest, .. } = self { Some((diff, *oldest)) } else { None }
     }
 
     fn surrendered(&self) -> PageSet {
@@ -53,7 +55,7 @@ impl Sent {
     /// The sharer that is to answer it, unless the block's home is.
     fn sharer(&self) -> Option<NodeId> {
         match *self {
-            Self::Update(node) | Self::Pause(node) | Self::Offer(node, _) => Some(node),
+            Self::Update(node, _) | Self::Pause(node) | Self::Offer(node, _) => Some(node),
             _ => None,
         }
     }
@@ -61,13 +63,13 @@ impl Sent {
     /// Sends it, if it is for the block's home.
     fn send(&self, id: RequestId, block: Block, cx: &mut Context) {
         let message = match self {
-            Self::Publish { diff, .. } => ToPageHome::Publish(id, diff.clone()),
+            Self::Publish { diff, seen, .. } => ToPageHome::Publish(id, diff.clone(), *seen),
             Self::Claim(claim) => ToPageHome::Claim(id, *claim),
             Self::Moved { pages, .. } => ToPageHome::Moved(id, *pages),
             Self::Surrender(surrender) => ToPageHome::Surrender(id, surrender.clone()),
             Self::Pin(pin) => ToPageHome::Pin(id, *pin),
             Self::Clear(pages) => ToPageHome::Clear(id, *pages),
-            Self::Leaving(_) | Self::Update(_) | Self::Pause(_) | Self::Offer(..) => return,
+            Self::Leaving(_) | Self::Update(..) | Self::Pause(_) | Self::Offer(..) => return,
         };
         cx.tell_page_home(block, message);
     }
@@ -107,7 +109,7 @@ impl InFlight {
     fn insert(&mut self, id: RequestId, block: Block, sent: Sent, cx: &mut Context) {
         sent.send(id, block, cx);
         self.pages += sent.weight();
-        if let Sent::Update(node) = sent {
+        if let Sent::Update(node, _) = sent {
             self.updates.insert(id, node);
         }
         self.requests.insert(id, (block, sent));
@@ -148,7 +150,13 @@ impl InFlight {
 
     /// Whether some sharer of a block's pages has yet to hear of a change.
     pub fn is_updating(&self, block: Block) -> bool {
-        self.about(block).any(|sent| matches!(sent, Sent::Update(_)))
+        self.about(block).any(|sent| matches!(sent, Sent::Update(..)))
+    }
+
+    /// Whether a sharer has yet to answer the update of a block whose bytes have this stamp.
+    pub fn is_unanswered(&self, block: Block, sharer: NodeId, stamp: Stamp) -> bool {
+        self.about(block)
+            .any(|sent| matches!(*sent, Sent::Update(node, time) if (node, time) == (sharer, stamp)))
     }
 
     /// Whether some sharer of a block's pages has yet to answer, or their home has yet to hear of a move.
@@ -162,7 +170,7 @@ impl InFlight {
 
     /// The same, but for updates.
     pub fn are_done_but_for_updates(&self, through: RequestId) -> bool {
-        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(_)))
+        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(..)))
     }
 
     /// The earliest stamp among the bytes on their way.

@@ -83,6 +83,7 @@ impl PageUser {
         loop {
             let Publication(publisher, stage) = &mut publication;
             match stage {
+                _ if cx.races.are_fatal() => break,
                 Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
                     match blocks.first() {
                         Some(block) if self.blocks.get(block).is_some_and(|cached| cached.is_unsettled()) => {
@@ -140,9 +141,9 @@ impl PageUser {
     }
 
     pub(super) fn send_unpublished(&mut self, block: Block, cx: &mut Context) {
-        if let Some((diff, oldest)) = self.unpublished.take(block) {
+        if let Some((diff, oldest, seen)) = self.unpublished.take(block) {
             cx.counters.published_bytes += diff.len() as u64;
-            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest }, cx);
+            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, seen }, cx);
         }
     }
 
@@ -225,7 +226,7 @@ impl PageUser {
 
     /// Has the next publication send these bytes of a release to their pages, with the stamps that they have.
     pub fn count_as_unlocked(&mut self, changes: Changes) {
-        changes.into_iter().for_each(|(page, diff)| self.unpublished.add(page, diff));
+        changes.into_iter().for_each(|(page, diff)| self.unpublished.add(page, diff, None));
     }
 
     /// Adds to a release the unpublished bytes of the pages that its section could have stored to, and gives the last

@@ -5,7 +5,7 @@
 //! another node's last diff has with a later stamp. A store that follows another is stamped later, and loses nothing.
 
 use crate::NodeId;
-use lockclock_memory::{Page, PageDiff, PageSet};
+use lockclock_memory::{Page, PageDiff, PageSet, Stamp};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
@@ -17,9 +17,22 @@ impl Rivals {
         self.0.insert((page, writer), diff);
     }
 
+    pub fn last(&self, page: Page, writer: NodeId) -> Option<&PageDiff> {
+        self.0.get(&(page, writer))
+    }
+
+    /// The greatest stamp that a diff of this page could lose to.
+    pub fn latest(&self, page: Page) -> Stamp {
+        self.of(page).map(PageDiff::latest).fold(Stamp::ZERO, Stamp::max)
+    }
+
+    fn of(&self, page: Page) -> impl Iterator<Item = &PageDiff> {
+        self.0.range((page, NodeId(0))..(page.next(), NodeId(0))).map(|(_, diff)| diff)
+    }
+
     /// Takes the bytes that have lost out of a diff.
     pub fn sift(&self, page: Page, diff: &mut Cow<PageDiff>) {
-        for (_, rival) in self.0.range((page, NodeId(0))..(page.next(), NodeId(0))) {
+        for rival in self.of(page) {
             if rival.latest() > diff.latest() {
                 diff.to_mut().drop_covered(rival);
             }

@@ -3,7 +3,9 @@
 //! A twin is the page as the other nodes know it. So whatever comes from them goes into twin and image alike, or it
 //! would be sent back as this node's own write.
 
+use super::races::Overwritten;
 use crate::Limits;
+use crate::context::Context;
 use lockclock_memory::{Block, Image, Page, PageBytes, PageDiff, PageSet, Stamp};
 use std::collections::BTreeMap;
 
@@ -58,9 +60,16 @@ impl Twins {
     }
 
     /// Gives what workers have written to a page, and takes it into the twin. A store that it misses is found next time.
-    pub fn take_diff(&mut self, page: Page, stamp: Stamp, image: &mut dyn Image) -> PageDiff {
-        let (twin, now) = (self.twins.get_mut(&page).expect("the page has a twin"), image.busy_page(page));
+    pub fn take_diff(
+        &mut self,
+        page: Page,
+        stamp: Stamp,
+        overwritten: Option<&mut Overwritten>,
+        cx: &mut Context,
+    ) -> PageDiff {
+        let (twin, now) = (self.twins.get_mut(&page).expect("the page has a twin"), cx.image.busy_page(page));
         let diff = PageDiff::diff(twin, &now, stamp);
+        overwritten.into_iter().for_each(|overwritten| overwritten.add(page, &diff, twin, cx));
         **twin = now;
         diff
     }

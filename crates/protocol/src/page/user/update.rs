@@ -8,6 +8,7 @@
 
 use super::PageUser;
 use super::in_flight::Sent;
+use super::races::{Overwritten, find_buried};
 use super::sharers::Delivery;
 use super::state::State::{Fetching, Offered, Owned, Shared};
 use crate::NodeId;
@@ -33,7 +34,12 @@ impl PageUser {
         cached.sharer_lists().for_each(|sharers| sharers.deliver(changed, written, &mut deliveries));
         let sent = deliveries.iter().fold(PageSet::NONE, |all, delivery| all | delivery.sent);
         let time = cx.next_stamp();
-        let take_diff = |page| (page, cached.twins.take_diff(page, time, &mut *cx.image));
+        let (unseeing, mut overwritten) = (cached.written_unseeing(), Overwritten::default());
+        let take_diff = |page| {
+            let overwritten =
+                (unseeing.contains(page) && cx.races.are_sought_on(page)).then_some(&mut overwritten);
+            (page, cached.twins.take_diff(page, time, overwritten, cx))
+        };
         let diffs: Vec<_> = block.pages(sent).map(take_diff).collect();
         cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
         cached.twins.remove(pages & !(cached.writers() & cached.needs_twins()));
@@ -43,8 +49,9 @@ impl PageUser {
             let diffs = diffs.iter().filter(|(page, _)| sent.contains(*page));
             let diff = EncodedDiff::of(diffs.map(|(page, diff)| (*page, diff)));
             cx.counters.published_bytes += diff.len() as u64;
-            let id = self.send(block, Sent::Update(node), cx);
-            let update = Update { diff, unchanged, stale, is_contested, time };
+            let id = self.send(block, Sent::Update(node, time), cx);
+            let beneath = overwritten.of(self.block(block).admissions.from(node));
+            let update = Update { diff, unchanged, stale, is_contested, time, beneath };
             cx.tell_sharer(node, block, ToSharer::Update(id, update));
         }
         for (page, diff) in diffs.into_iter().filter(|&(page, _)| contested.contains(page)) {
@@ -76,7 +83,10 @@ impl PageUser {
         cached.loans.overtake((sent | update.stale) & fetching, update.time);
         let may_be_overtaken = update.is_contested && self.is_quiesced;
         planted::bug!(OvertakenDiffApplied => let may_be_overtaken = false);
+        cached.hearsay |= sent & !cached.admissions.from(from);
+        let overwritten = Overwritten::from(update.beneath.as_deref());
         update.diff.for_each(|page, diff| {
+            cached.find_crossed_and_unseen((from, page, diff), &overwritten, &self.in_flight, cx);
             let (whole, mut diff) = (diff, Cow::Borrowed(diff));
             planted::bug!(OvertakenDiffApplied => cached.rivals.forget(PageSet::ALL));
             cached.rivals.sift(page, &mut diff);
@@ -94,6 +104,7 @@ impl PageUser {
                 return;
             }
             planted::bug!(DiffMissesTwin => return cx.image.store(page, diff));
+            cached.twins.get(page).into_iter().for_each(|twin| find_buried(page, diff, twin, cx));
             cached.twins.merge(page, diff);
             if writers.contains(page) { cx.image.store(page, diff) } else { cx.image.blend(page, diff) }
         });
