@@ -58,7 +58,10 @@ pub fn is_trusted_library(file: &Object) -> bool {
     let symbols: Symbols =
         &|test| file.names().any(|(name, kind)| test(name.to_bytes(), kind != Definition::None));
     let is_trusted = |path: &str, policy: &Policy| {
-        matches!(classify(path, None, None, symbols, policy, sharing()), Class::Trusted(_))
+        matches!(
+            classify(path, None, None, symbols, policy, sharing()),
+            Class::Trusted(_) | Class::Vouched(_)
+        )
     };
     if file.name.is_empty() {
         std::env::current_exe().is_ok_and(|path| is_trusted(&path.to_string_lossy(), &Policy::default()))

@@ -23,7 +23,7 @@ pub fn label(file: &Object) {
             file.extent(),
             Kind::File { path: file.name.to_string_lossy().into(), base: Address(file.base as u64) },
         );
-        if let Class::Trusted(_) = class_of(file) {
+        if let Class::Trusted(_) | Class::Vouched(_) = class_of(file) {
             racing_globals(file).into_iter().flatten().for_each(|global| give(global, Kind::Trusted));
         }
     })
