@@ -120,7 +120,12 @@ fn the_job_stops_if_a_machine_freezes_while_it_completes_them() {
             await_words(&play.job, "has fallen silent as it put files back");
         }
         signal(victim, Signal::CONT);
-        is_caught.then(|| assert_eq!(play.job.finish().status.code(), Some(70)))
+        is_caught.then(|| {
+            let end = play.job.finish();
+            assert_eq!(end.status.code(), Some(70));
+            let flag = end.stderr.split("or remove ").nth(1).unwrap().lines().next().unwrap();
+            assert!(fs::remove_file(flag).is_ok() || !Path::new(flag).exists());
+        })
     };
     eventually("a machine that is caught in the act", is_caught);
 }
