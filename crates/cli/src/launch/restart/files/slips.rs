@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// So much is read at once. It stays in a core's cache.
-const STEP_BYTES: u64 = 64 * PAGE_BYTES;
+const STEP_BYTES: u64 = 16 * PAGE_BYTES;
 /// A call's own bytes are entered only up to so many.
 const MOST_BYTES: u64 = 1 << 30;
 /// A call that changes more pages cannot be undone.
@@ -211,9 +211,16 @@ impl Slip {
             Err(error) if is_beyond && error.kind() == ErrorKind::PermissionDenied => return Ok(()),
             file => file?,
         };
+        if matches!(self.kind, Kind::Write | Kind::Stores) && self.is_local {
+            return sum_pages(&file, start..end.min(self.found.length.next_multiple_of(PAGE_BYTES)), note);
+        }
+        // Others may reach far beyond the file's end, or over vast holes.
         let end = end.min(file.metadata()?.len().next_multiple_of(PAGE_BYTES));
-        let may_have_holes = end.saturating_sub(start) > STEP_BYTES;
-        let all = if may_have_holes { data_in(&file, start..end)? } else { Vec::from_iter(Some(start..end)) };
+        let all = if end > start + STEP_BYTES {
+            data_in(&file, start..end)?
+        } else {
+            Vec::from_iter(Some(start..end))
+        };
         all.into_iter().try_for_each(|it| sum_pages(&file, it, &mut note))
     }
 

@@ -94,12 +94,14 @@ pub fn new_id(warden: Peer) -> u64 {
 impl Bursts {
     /// The id of a call's burst under this warden, and the records that it needs. Its outcome is then to be [told](Self::note_outcome).
     pub fn prepare(&mut self, warden: Peer, call: Call) -> (u64, Vec<Record>) {
-        let (key, guards) = ((call.thread, call.found.birth), self.new_guards(warden.disks, &call));
+        let key = (call.thread, call.found.birth);
+        let goes_on = self.open.get(&key).is_some_and(|it| it.can_take(&call));
+        let guards = self.new_guards(warden.disks, &call, goes_on);
         // If a signal's handler has come between a call and its outcome, that call's burst never ends.
         if let Some(birth) = self.calls.insert(call.thread, call.found.birth) {
             self.open.remove(&(call.thread, birth));
         }
-        if let Some(open) = self.open.get_mut(&key).filter(|it| guards.is_empty() && it.can_take(&call)) {
+        if let Some(open) = self.open.get_mut(&key).filter(|_| goes_on && guards.is_empty()) {
             open.left = None;
             return (open.id, Vec::new());
         }
@@ -111,10 +113,15 @@ impl Bursts {
         (id, last.and_then(Open::end).into_iter().chain([Record::Writing(Box::new(burst))]).collect())
     }
 
-    /// The exclusive locks of the caller's process that have not been recorded.
-    fn new_guards(&mut self, disks: u64, &Call { thread, lock_requests, .. }: &Call) -> Vec<Lock> {
+    /// The exclusive locks of the caller's process that have not been recorded. In a burst that `goes_on`, only a request can bring any.
+    fn new_guards(
+        &mut self,
+        disks: u64,
+        &Call { thread, lock_requests, .. }: &Call,
+        goes_on: bool,
+    ) -> Vec<Lock> {
         let start = Instant::now();
-        let is_recent = |it: &Search| it.lock_requests == lock_requests && start < it.good_until;
+        let is_recent = |it: &Search| it.lock_requests == lock_requests && (goes_on || start < it.good_until);
         if lock_requests == 0 || self.searches.get(&thread).is_some_and(is_recent) {
             return Vec::new();
         }

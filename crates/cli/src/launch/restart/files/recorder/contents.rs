@@ -240,6 +240,7 @@ impl Recorder {
                 length,
                 pieces,
                 may_grow,
+                mount: None,
                 is_local: names::is_local(path),
                 keeps_writes: names::keeps_writes(path),
             },

@@ -110,6 +110,8 @@ struct Known {
     length: u64,
     pieces: rangemap::RangeSet<u64>,
     may_grow: bool,
+    /// Its mount, once that has been asked for.
+    mount: Option<Option<u64>>,
     is_local: bool,
     keeps_writes: bool,
 }

@@ -100,15 +100,15 @@ impl Recorder {
                     .extend((found.length == 0 && bytes.start == 0 && is_alone()).then_some(found.birth));
                 self.save(&path, 0..0);
             }
-            if let Some(known) = self.known.get(&path) {
+            if let Some(known) = self.known.get_mut(&path) {
+                let mount = *known.mount.get_or_insert_with(|| mount_of(&source));
                 let (place, is_local) = (known.place.clone(), known.is_local);
                 let (thread, lock_requests) = ((pid, writer.thread), writer.lock_requests);
                 let is_synced = self.stashes.data.is_some() && is_local && !self.has_made(&path, &found);
                 let call = Call { thread, lock_requests, place, found, writes, is_synced };
                 let (burst, records) = self.bursts.prepare(warden, call);
                 slip = work.map(|(kind, bytes)| {
-                    let (tallies, spot) =
-                        (&mut self.writes.tallies, mount_of(&source).map(|it| (&*path, it)));
+                    let (tallies, spot) = (&mut self.writes.tallies, mount.map(|it| (&*path, it)));
                     let sheet = spot
                         .and_then(|it| tallies.sheet(it, self.disks, &mut self.stashes, &mut self.records));
                     let token = spot.and_then(|it| tallies.token(it, &mut self.stashes, &mut self.records));
