@@ -296,6 +296,22 @@ pub fn writers_that_race_for_the_same_bytes_are_explained() {
 }
 
 #[test]
+fn so_are_equal_lines_at_a_shared_offset_whichever_is_given_the_first_place() {
+    let mut model = Model::new(0);
+    (model.then, model.file) = Default::default();
+    let line = Act::Write(0, b"line\n".into());
+    let (first, _) = model.begin(&line);
+    model.file.extend(b"line\n");
+    let (second, _) = model.begin(&line);
+    model.file.extend(b"line\n".repeat(2));
+    let (third, _) = model.begin(&Act::Write(5, b"line\n".into()));
+    for (id, length) in [(second, 10), (first, 15), (third, 15)] {
+        model.enter(id, Entry::Ended(id, 9, Outcome::Displaced { length }));
+    }
+    assert!(model.is_explained(Caches::Kept));
+}
+
+#[test]
 pub fn after_a_power_cut_each_page_may_be_at_any_earlier_call() {
     for seed in 0..SEEDS / 4 {
         let mut model = Model::new(seed);

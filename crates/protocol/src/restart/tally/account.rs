@@ -199,8 +199,10 @@ impl Account {
             let (found, window) = (placed.remove(&index), window(&deed, &[]).filter(|_| deed.end.is_some()));
             let is_missing = found.is_none() && window.is_some();
             missing.extend(window.filter(|it| is_missing && !it.is_empty()));
+            // What a displaced write has read may be another's equal bytes, whose place it is now given.
+            let has_own_old_bytes = deed.end.is_none() && deed.call.parts.iter().all(|it| it.old != it.new);
             let site = match found.or(deed.seen.take()) {
-                Some((bytes, _)) if bytes == deed.call.bytes => Site::Entered,
+                Some((bytes, _)) if bytes == deed.call.bytes && has_own_old_bytes => Site::Entered,
                 Some(found) => {
                     (deed.call.bytes, deed.call.parts) = found;
                     Site::Found
