@@ -124,8 +124,12 @@ impl Window {
         );
         changed.sort_unstable_by_key(|piece| piece.start);
         changed.dedup();
+        let write = |it: &mut Self| match it.write(&changed, &foreign, occasion) {
+            Err(Errno::NOENT) if it.has_found_copy() => it.write(&changed, &foreign, occasion),
+            outcome => outcome,
+        };
         if (!changed.is_empty() || occasion == Occasion::Syncing)
-            && let Err(error) = self.keeping_stamp(|it| it.write(&changed, &foreign, occasion))
+            && let Err(error) = self.keeping_stamp(write)
         {
             stop(format_args!(
                 "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \

@@ -42,6 +42,12 @@ pub fn adopt_now() {
 }
 
 impl Window {
+    /// Ties it to a copy, for a thread that a checkpoint has caught after it had [looked for those](adopt). It must be locked.
+    pub(super) fn has_found_copy(&mut self) -> bool {
+        let before = self.trail.get().identity;
+        restart::is_active() && self.retie().identity != before
+    }
+
     fn retie(&mut self) -> Trail {
         let of_kept = |start| File::Here(borrow(kept::number_of(start)?)).trail().ok();
         let kept = self.state.kept.and_then(|it| remote::try_ask(it.worker, of_kept, self.range.start)?);
