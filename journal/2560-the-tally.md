@@ -32,3 +32,25 @@ A model of one file found most of these. Its first version stopped 627 of 40,000
 `sync_file_range` does not reach a program that serves FUSE, so there the tally is flushed by a `close`, and an outcome is entered only after one.
 
 **What went.** The accounts of appends with their claims ahead, the ranges of bursts, the checksums of single writes, and three checks of lengths. Bursts stay for their times, which can only add refusals, and for the locks and the fences.
+
+## What repeats of the random tests found
+
+- Two of 39 jobs whose threads wrote equal lines at one offset were stopped. A displaced write had read another's line as its old bytes, and was then given that place. None of 138 was, once such old bytes were not trusted.
+- Two of 15 runs of the lone job stopped, because a thread could not write a mapping back after its file had been fenced. The likely cause is a checkpoint within `msync`, after the look for copies. With a second look, none of 37 did.
+
+## Cost
+
+Seconds under `restart` on three emulated machines, 32 cores of an EPYC and the profile `quick`: the median of three alternating runs, and their range. The programs do little but write.
+
+| | 0.4.0 | Just before the tally | With it |
+|---|---|---|---|
+| Eight snapshots of 512 MB, written and removed | 4.45 (4.45 to 5.75) | 4.72 (4.19 to 6.97) | 4.73 (4.40 to 4.87) |
+| 10,000 appends of 80 bytes | 2.60 (2.42 to 2.63) | 2.49 (2.43 to 2.54) | 2.35 (2.23 to 2.53) |
+| 10,000 overwrites of 4 KB | 2.62 (2.61 to 2.91) | 2.67 (2.35 to 2.77) | 2.65 (2.33 to 2.92) |
+| 128 overwrites of 4 MB | 0.59 (0.49 to 0.61) | 0.45 (0.45 to 0.64) | 0.83 (0.75 to 0.86) |
+| 600 updates of 1 MB in an older HDF5 file | 1.31 (1.16 to 1.42) | 1.84 (1.78 to 2.03) | 2.11 (2.00 to 2.12) |
+| The same with `--data` | 1.23 (1.22 to 1.37) | 1.82 (1.58 to 2.22) | 2.75 (2.17 to 2.80) |
+
+The first column is from an earlier series, in which the tally's first version took 5.73 for the snapshots, and 2.20 for HDF5. That version searched for locks within a burst, and looked at its file three more times.
+The aim was at most 10% more than 0.4.0. **Updates in place miss it.** Reading the old bytes costs about 0.6 ms for each MB, and with `--data` each write to an older file waits for a sync.
+Remembering the sums that a machine has last written would spare the reading. But a rival's change between two of the job's would then be noticed only by its time. That was not built.
