@@ -28,6 +28,7 @@ pub const ALL: Duties = Duties {
 
 pub fn before(call: &Call) {
     atomics::kept::give_up();
+    mappings::signs::before(call);
     hand_over(call);
     mappings::unsaved::before(call);
     mappings::transfers::note_call(call);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ffi::CString;
 use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
 
 /// Where each worker of a threads program has the files that it maps for reading. No checkpoint has their bytes.
 pub const VIEWS: Range<usize> = 44 << 40..50 << 40;
@@ -36,20 +37,38 @@ pub fn of_descendants() -> Option<BTreeMap<u64, Hold>> {
     Some(firmest(holds))
 }
 
-/// Whether any process that this one may look into has a mapping by which it can store to this file, which has a name.
-pub fn is_mapped_for_storing(file: &rustix::fs::Stat) -> bool {
-    // On an overlay or a subvolume, the device that is listed is not the one that `stat` gives.
-    let maps_it = |process: i32, line: &[u8]| {
-        let mut fields = line.splitn(6, |&byte| byte == b' ');
-        let (rights, inode, name) = (fields.nth(1)?, fields.nth(2)?, fields.next()?.trim_ascii_start());
-        let is_alike = matches!(rights, [_, b'w', _, b's']) && inode == file.st_ino.to_string().as_bytes();
-        let path = is_alike.then(|| [format!("/proc/{process}/root").as_bytes(), name].concat())?;
-        Some(rustix::fs::stat(path).ok()?.st_dev == file.st_dev)
+/// The firmest hold by which a process could write to a file, of all that this one may look into but the `excepted`.
+pub fn for_writing(file: BorrowedFd, excepted: &[i32]) -> rustix::io::Result<Option<Hold>> {
+    let name_at = |link: String| rustix::fs::readlink(link, Vec::new());
+    let (inode, name) = (
+        rustix::fs::fstat(file)?.st_ino.to_string(),
+        name_at(format!("/proc/self/fd/{}", file.as_raw_fd()))?,
+    );
+    // No file is asked about, since its server may be down. A container may have this one in another folder.
+    let last_part = |path: &[u8]| path.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
+    let is_alike = |path: &[u8]| last_part(path) == last_part(name.to_bytes());
+    let is_mapped = |line: &[u8]| {
+        let mut fields = line.split(|&byte| byte == b' ');
+        matches!(fields.nth(1), Some([_, b'w', _, b's'])) && fields.nth(2) == Some(inode.as_bytes())
     };
-    numbered(c"/proc").into_iter().any(|process| {
+    let is_open = |process: i32, number: i32| {
+        let for_writing = |facts: String| {
+            let field = |key| facts.lines().find_map(|line| line.strip_prefix(key)).map(str::trim);
+            let flags = field("flags:").and_then(|it| i32::from_str_radix(it, 8).ok());
+            flags.is_none_or(|it| it & libc::O_ACCMODE != libc::O_RDONLY)
+                && field("ino:").is_none_or(|it| it == inode)
+        };
+        name_at(format!("/proc/{process}/fd/{number}")).is_ok_and(|it| is_alike(it.to_bytes()))
+            && std::fs::read_to_string(format!("/proc/{process}/fdinfo/{number}")).is_ok_and(for_writing)
+    };
+    // Descriptors come first, since a process maps a file before it closes that.
+    let hold_of = |process: i32| {
+        let open = numbered(&CString::new(format!("/proc/{process}/fd")).expect("it has no zero byte"));
+        let open = open.into_iter().any(|number| is_open(process, number)).then_some(Hold::Open);
         let maps = std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default();
-        maps.split(|&byte| byte == b'\n').any(|line| maps_it(process, line) == Some(true))
-    })
+        maps.split(|&byte| byte == b'\n').any(is_mapped).then_some(Hold::Mapped).or(open)
+    };
+    Ok(numbered(c"/proc").into_iter().filter(|it| !excepted.contains(it)).filter_map(hold_of).max())
 }
 
 /// The firmest hold on each inode.

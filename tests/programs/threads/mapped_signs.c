@@ -1,4 +1,4 @@
-/* Stores to a mapped file, gives a sign, and then sleeps, so that only the sign can have brought the store to the file.
+/* Stores to a mapped file, gives a sign, and then computes, so that only the sign can have brought the store to the file.
    The arguments are the sign, the mapping's length in kilobytes, and "thread" if a second thread is to do all that, or "section" if
    that is to hold a mutex too. */
 #define _GNU_SOURCE
@@ -19,7 +19,8 @@ static char *mapping;
 static const char *sign;
 static size_t length;
 static FILE *progress;
-static int other;
+static int other, never[2];
+static pthread_barrier_t pair;
 
 static int is(const char *name) { return !strcmp(sign, name); }
 
@@ -37,7 +38,15 @@ static void *work(void *unused) {
     if (is("close")) close(lock);
     if (is("signal")) sigqueue(getppid(), 0, (union sigval){0});
     if (is("wait")) waitpid(child, NULL, 0);
-    for (;;) sleep(1000);
+    if (is("sleep")) sleep(1000);
+    if (is("read")) (void)!read(never[0], &lock, 1);
+    while (is("barrier")) pthread_barrier_wait(&pair);
+    for (;;) __asm__ volatile("");
+    return unused;
+}
+
+static void *keep_company(void *unused) {
+    for (;;) usleep(100000), pthread_barrier_wait(&pair);
     return unused;
 }
 
@@ -54,6 +63,8 @@ int main(int count, char **words) {
     if (ftruncate(file, length)) return 1;
     mapping = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     pthread_t thread;
+    if (pipe(never)) return 1;
+    if (is("barrier")) pthread_barrier_init(&pair, NULL, 2), pthread_create(&thread, NULL, keep_company, NULL);
     if (count > 3) pthread_create(&thread, NULL, strcmp(words[3], "section") ? work : work_in_section, NULL), pthread_join(thread, NULL);
     else work(NULL);
 }

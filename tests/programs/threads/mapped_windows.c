@@ -2,9 +2,10 @@
 #include "stories.h"
 #include <spawn.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
-enum { PAGE = 4096, LARGE = 257 << 20, WRITABLE = PROT_READ | PROT_WRITE, PAGES = 12 };
+enum { PAGE = 4096, LARGE = 257 << 20, WRITABLE = PROT_READ | PROT_WRITE, PAGES = 12, INHERITED = 20 };
 static int file, there[2], back[2];
 static char self[PAGE];
 static pthread_barrier_t barrier;
@@ -15,11 +16,24 @@ static volatile char *map(size_t bytes, int access, int flags, off_t offset) {
     return start;
 }
 
+/* Adds to the second page of the inherited file, by a call or by a mapping that lasts only for that. */
+static void change_inherited(int by_call) {
+    file = INHERITED;
+    volatile char *page = map(PAGE, WRITABLE, MAP_SHARED, PAGE), next = *page + 1;
+    if (by_call) CHECK(pwrite(file, (char *)&next, 1, PAGE) == 1);
+    else *page = next;
+    CHECK(munmap((char *)page, PAGE) == 0 && write(1, "!", 1) == 1);
+}
+
 /* Takes orders by pipe, and maps the file only once it is told to add to it. */
 static int help(const char *name) {
     volatile char *counter = NULL;
     for (char order; read(0, &order, 1) == 1;) {
         if (order == '.') continue;
+        if (order == 'w' || order == 's') {
+            change_inherited(order == 'w');
+            continue;
+        }
         if (!counter) file = open(name, O_RDWR), counter = map(1, WRITABLE, MAP_SHARED, 0);
         ++*counter;
         if (order == 'b') munmap((char *)counter, 1), close(file), counter = NULL;
@@ -115,12 +129,26 @@ int main(int argc, char **argv) {
         for (int i = 0; i < (is("turns") ? 2 : 12); i++) ++*counter, ask(strstr(story, "brief") ? 'b' : 'a');
         dismiss(helper);
         printf("%d\n", *counter);
+    } else if (is("inherited") || is("inherited-in-memory")) {
+        if (!is("inherited")) file = memfd_create("data", 0);
+        CHECK(ftruncate(file, 0) == 0 && ftruncate(file, 20 << 20) == 0 && dup2(file, INHERITED) == INHERITED);
+        volatile char *data = map(20 << 20, WRITABLE, MAP_SHARED, 0);
+        pid_t helper = start_helper("data");
+        for (char turn = 1, answer; turn <= 24; turn++) {
+            for (int i = 0; i < 4; i++) CHECK(access("data", F_OK) == 0);
+            CHECK(write(there[1], turn % 2 ? "w" : "s", 1) == 1);
+            /* Its call may fall within any of these write-backs. */
+            for (int i = 0; i < 20 && turn % 2; i++) data[(2 + i) * PAGE]++, ask('.');
+            CHECK(read(back[0], &answer, 1) == 1 && data[PAGE] == turn);
+        }
+        dismiss(helper);
     } else if (is("untold")) {
-        /* To open a pipe for reading is no sign. */
+        /* A thread's name is no sign, and the program never waits. */
         volatile char *counter = map(PAGE, WRITABLE, MAP_SHARED, 0);
-        CHECK(system("rm -f gate; mkfifo gate") == 0);
-        FILE *child = popen(": > gate; printf b 1<>data", "r");
-        CHECK(child && (*counter = 'a') && open("gate", O_RDONLY) >= 0 && fgetc(child) == EOF && pclose(child) == 0);
+        FILE *child = popen("until grep -qs stored /proc/$PPID/task/*/comm; do sleep 0.01; done; printf b 1<>data; : >written", "r");
+        CHECK(child && (*counter = 'a') && prctl(PR_SET_NAME, "stored") == 0);
+        while (access("written", F_OK)) {}
+        CHECK(pclose(child) == 0);
         printf("%c\n", *counter);
     } else if (is("cued")) {
         volatile char *counter = map(PAGE, WRITABLE, MAP_SHARED, 0);

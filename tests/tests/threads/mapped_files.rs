@@ -83,15 +83,14 @@ fn a_program_streams_from_and_to_children_beside_a_large_mapped_output() {
     Program::new("mapped_windows.c").agrees("", &["streams"]);
 }
 
-/// Which of the two it is depends on whether the calls have come in one burst.
 #[test]
-fn a_child_that_begins_late_to_share_a_mapping_is_kept_in_step_or_stops_the_job() {
-    let program = Program::new("mapped_windows.c");
-    for story in ["late-turns", "late-brief-turns"] {
-        let ((output, _), complaints) = program.observe("./lockclock run --", story);
-        let is_stopped = output == "status 70\n" && complaints.contains("call msync before");
-        assert!(is_stopped || output == "24\n", "{story}: {output} {complaints}");
-    }
+fn a_child_that_begins_late_to_share_a_mapping_is_kept_in_step() {
+    Program::new("mapped_windows.c").agrees("", &["late-turns", "late-brief-turns"]);
+}
+
+#[test]
+fn a_child_that_has_inherited_a_large_file_writes_and_stores_to_it_amid_the_programs_write_backs() {
+    Program::new("mapped_windows.c").agrees("", &["inherited", "inherited-in-memory"]);
 }
 
 #[test]

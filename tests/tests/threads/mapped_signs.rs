@@ -25,6 +25,15 @@ fn every_kind_of_sign_follows_the_stores() {
 }
 
 #[test]
+fn a_thread_that_gives_no_sign_writes_back_before_it_waits_and_at_some_barrier() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/threads/mapped_signs.c", &[]);
+    for arguments in ["sleep 4", "sleep 4096 thread", "read 4", "read 4096 thread", "barrier 4096"] {
+        gives_store(&sandbox, arguments);
+    }
+}
+
+#[test]
 fn so_does_output_in_a_strict_job() {
     let sandbox = Sandbox::new();
     sandbox.compile_plain("tests/programs/threads/mapped_signs.c", &[]);
@@ -96,6 +105,18 @@ fn so_it_does_a_store_that_leaves_the_files_time_alone() {
     fs::write(sandbox.path("cue"), "").unwrap();
     other.finish().success();
     job.finish().success();
+}
+
+/// A pass for each turn would make 100 or more. The searches of `/proc` count too, and grow with the machine's other work.
+#[test]
+fn ordinary_calls_beside_a_large_mapping_do_not_read_its_file_again() {
+    let program = super::Program::new("mapped_costs.c");
+    for story in ["inputs", "header", "sleep", "pipe", "threads"] {
+        for options in ["", "--on-failure restart --checkpoint-every 1000s"] {
+            let passes: u32 = program.run(options, story).success().trim().parse().unwrap();
+            assert!(passes < 20, "{options} {story}: {passes}");
+        }
+    }
 }
 
 #[test]

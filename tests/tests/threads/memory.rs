@@ -237,6 +237,13 @@ fn madvise_and_mremap_leave_the_bytes_that_linux_does() {
 }
 
 #[test]
+fn a_dropped_page_whose_file_is_out_of_reach_gets_its_first_bytes_or_stops_the_job() {
+    let program = Program::new("memory/dropped_pages.c");
+    assert_eq!(program.run("", "").success(), "7 0\n".repeat(4));
+    program.is_stopped("stored", "used madvise to undo its stores");
+}
+
+#[test]
 fn a_mapping_by_a_raw_system_call_works_in_its_own_thread_and_stops_the_job_in_another() {
     let program = Program::new("memory/raw_mapping.c");
     program.compare("", "").success();

@@ -59,6 +59,7 @@ pub enum Place {
     ScratchBlocks,
     QuickExitHandlers,
     RecordLocks,
+    OpenFileLocks,
     CxxIndices,
     Locales,
     Registrations,

@@ -163,11 +163,6 @@ impl SystemCall {
         matches!(self.deed(), Deed::Remove | Deed::Rename).then(|| self.last_name())?
     }
 
-    /// The file that it opens.
-    pub fn opened_name(self) -> Option<(c_int, &'static CStr)> {
-        (self.deed() == Deed::Open).then(|| self.last_name())?
-    }
-
     /// Its folder and its path, unless that is empty.
     fn last_name(self) -> Option<(c_int, &'static CStr)> {
         self.names().last().filter(|name| !name.path.is_empty()).map(|name| (name.folder, name.path))

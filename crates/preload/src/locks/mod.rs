@@ -21,7 +21,7 @@ pub use barrier::new_instance;
 use crate::base::context::in_program;
 use crate::base::layout;
 use crate::libraries::reach;
-use crate::services::mappings::{self, outsiders};
+use crate::services::mappings::{self, signs};
 use crate::services::stacks;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -42,8 +42,8 @@ fn is_named<T>(object: *const T) -> bool {
 /// Whoever has let such a wait end may be another thread, or a child.
 fn after_named_wait(result: libc::c_int) {
     crate::synchronisation::refresh();
-    if result == 0 && outsiders::may_share() {
-        outsiders::keep_in_step(outsiders::Moment::Hearing);
+    if result == 0 {
+        signs::after_taking(true);
     }
 }
 

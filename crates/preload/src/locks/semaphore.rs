@@ -8,7 +8,7 @@ use crate::base::interposers::interposers;
 use crate::base::patience::Patience;
 use crate::base::signals;
 use crate::base::stores::rewrite;
-use crate::services::mappings::outsiders;
+use crate::services::mappings::signs;
 use crate::synchronisation;
 use crate::synchronisation::synchronise_until;
 use libc::{c_int, c_uint, sem_t};
@@ -111,9 +111,7 @@ interposers! {
             return post(name_of(semaphore));
         } else if is_named(semaphore) {
             synchronisation::publish_in_passing();
-            if outsiders::may_share() {
-                outsiders::keep_in_step(outsiders::Moment::Telling);
-            }
+            signs::before_giving();
         }
         super::named::before_post(semaphore.addr());
         by_libc(semaphore, || real(semaphore))

@@ -72,6 +72,8 @@ pub struct Slots {
     all: List<Mapped, MAX_WINDOWS>,
     version: u64,
     has_had_copy: bool,
+    /// Whether the program has sent or received descriptors, by which another may have a file that has no name.
+    pub has_passed_files: bool,
 }
 
 impl Slots {
@@ -130,6 +132,12 @@ pub fn are_any() -> bool {
 
 pub fn are_any_copies() -> bool {
     MAPPED.glance_at(|list| list.followed().any(Mapped::is_copy))
+}
+
+pub fn note_passed_files() {
+    if !MAPPED.glance_at(|list| list.has_passed_files) {
+        MAPPED.announce(|list| (list.has_passed_files, list.version) = (true, list.version + 1));
+    }
 }
 
 pub fn have_been_copies() -> bool {

@@ -125,13 +125,6 @@ impl Trail {
         self.path.to_bytes().ends_with(b" (deleted)")
     }
 
-    /// A name that seems to lead to the file on this machine.
-    pub fn name_here(self) -> Option<CString> {
-        let Self { identity, link, path } = self;
-        let is_its = move |name: &CString| stat(name).is_ok_and(|found| found.st_ino == identity.inode);
-        runtime::on_private_stack(move || [link, path].into_iter().find(is_its))
-    }
-
     /// Opens the file by a name that is still its own.
     pub fn follow(&self, flags: OFlags) -> Option<OwnedFd> {
         let identity = self.identity;

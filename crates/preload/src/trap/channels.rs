@@ -1,13 +1,11 @@
 //! Threads may hand work over through a pipe, a socket, an `eventfd` or a signal, and leave the data in memory. So
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
-use super::signs;
 use crate::base::context::is_alone;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::Deed;
-use crate::remote;
-use crate::remote::descriptors::{is_channel, owner_of, regular};
-use crate::services::mappings::outsiders::{self, Moment};
+use crate::remote::descriptors::{is_channel, regular};
+use crate::services::mappings::outsiders;
 use crate::synchronisation::publish_in_passing;
 use libc::*;
 
@@ -100,47 +98,6 @@ pub fn with_other_lockers(call: SystemCall, make: impl FnOnce(SystemCall) -> Emu
     let result = make(call).unwrap_or_else(|| call.make_staged());
     if result.is_ok() {
         file.catch_up();
-    }
-    Some(result)
-}
-
-/// Has `make` make a call, and keeps mappings in step if a child may be at its other end, or any program may take it as a sign.
-pub fn with_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
-    let meets = matches!(call.deed(), Deed::Meet | Deed::Lock);
-    let signals = call.deed() == Deed::Signal && !call.signals_own_thread();
-    let [mouth, ear] =
-        [mouth(call), call.inlet()].map(|it| it.filter(|&descriptor| descriptor > STDERR_FILENO));
-    let is_on_channel = |descriptor| match owner_of(descriptor) {
-        Some(owner) => remote::try_ask(owner, is_channel, descriptor) == Some(true),
-        None => is_channel(descriptor),
-    };
-    let hears = || meets || call.awaits_event() || ear.is_some_and(is_on_channel);
-    let may_hear = meets || call.awaits_event() || ear.is_some();
-    if !(may_hear || signals || mouth.is_some()) {
-        return signs::around(call, make);
-    } else if meets {
-        outsiders::look_for_new_children();
-    }
-    if !outsiders::may_share() {
-        // Another thread may start the first child while this one waits.
-        let result = signs::around(call, make);
-        if may_hear && !is_alone() && matches!(result, Some(Ok(_))) && outsiders::may_share() && hears() {
-            outsiders::keep_in_step(Moment::Hearing);
-        }
-        return result;
-    }
-    let (tells, hears) = (meets || signals || mouth.is_some_and(is_on_channel), hears());
-    if !(tells || hears) {
-        return signs::around(call, make);
-    } else if tells {
-        outsiders::keep_in_step(if call.ended().is_some() { Moment::Parting } else { Moment::Telling });
-    }
-    if !hears {
-        return make(call);
-    }
-    let result = make(call).unwrap_or_else(|| call.make_staged());
-    if result.is_ok() {
-        outsiders::keep_in_step(Moment::Hearing);
     }
     Some(result)
 }

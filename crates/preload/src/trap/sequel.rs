@@ -21,7 +21,6 @@ impl Sequel {
     /// To be called just before the call.
     pub fn of(call: SystemCall) -> Self {
         mappings::before_removal(call);
-        mappings::outsiders::before_opening(call);
         Self { opens: Opens::of(call), transfer: transfers::before(call) }
     }
 

@@ -1,12 +1,15 @@
 //! Which calls are [signs](signs) to another program, or may bring one.
 
-use crate::base::context::Flag;
+use crate::base::context::{Flag, in_program};
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::system_calls::Deed;
-use crate::remote::descriptors::is_own;
+use crate::remote::descriptors::{is_own, regular};
+use crate::remote::mapped;
 use crate::services::mappings::{outsiders, signs};
 use crate::services::output;
 use libc::{O_CREAT, O_TRUNC, c_int};
+use lockclock::runtime;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{OFlags, fcntl_getfl};
 
 /// Whether this thread has used a lock on a file. To close any descriptor may then give one up.
@@ -29,27 +32,89 @@ fn is_sign(call: SystemCall) -> bool {
     }
 }
 
+/// Whether it may send or receive a descriptor.
+fn may_pass_files(call: SystemCall) -> bool {
+    let is_message =
+        [libc::SYS_sendmsg, libc::SYS_recvmsg, libc::SYS_sendmmsg, libc::SYS_recvmmsg].contains(&call.number);
+    // SAFETY: the program owes the kernel a good pointer. Each of those has a `msghdr` there.
+    is_message
+        && unsafe { (call.arguments[1] as *const libc::msghdr).as_ref() }
+            .is_some_and(|it| it.msg_controllen > 0)
+}
+
+/// Whether it is likely to wait for another program, or for a time.
+fn waits(call: SystemCall) -> bool {
+    let is_ready = |inlet| {
+        let ask = move || poll(&mut [PollFd::new(&borrow(inlet), PollFlags::IN)], Some(&Timespec::default()));
+        is_own(inlet) && runtime::on_private_stack(ask) == Ok(1)
+    };
+    call.sleeps() && call.number != libc::SYS_futex || call.inlet().is_some_and(|inlet| !is_ready(inlet))
+}
+
+/// Whether it may bring a sign. Even a failure can, such as that a name has been removed.
+fn may_hear(call: SystemCall) -> bool {
+    use Deed::*;
+    match call.deed() {
+        Read { .. }
+        | Receive
+        | Copy
+        | Examine
+        | Open
+        | Create
+        | Remove
+        | Rename
+        | Lock
+        | Meet
+        | AwaitEvent => true,
+        Sleep => call.number != libc::SYS_futex,
+        Write { .. }
+        | Send
+        | Shutdown
+        | Close(_)
+        | Seek
+        | Sync
+        | SyncAll
+        | Resize
+        | Date
+        | Alter
+        | Signal
+        | Wait
+        | Toil
+        | Nothing => false,
+    }
+}
+
+/// Whether it has only read a file, such as an input, that was as it is when the thread last took a sign. The kernel's own have no blocks.
+fn is_old_news(call: SystemCall) -> bool {
+    let descriptor = call.arguments[0] as c_int;
+    matches!(call.deed(), Deed::Read { .. })
+        && is_own(descriptor)
+        && regular(descriptor).is_some_and(|it| it.st_blocks > 0 && !signs::may_be_new(it.st_ctime))
+}
+
 /// Has `make` make a call, and keeps mappings in step with any program that may notice it, or may have decided its result.
 pub fn around(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
-    let deed = call.deed();
+    let (deed, is_turn) = (call.deed(), matches!(call.deed(), Deed::Lock | Deed::Meet));
     HAS_LOCKED.set(HAS_LOCKED.get() || deed == Deed::Lock);
+    if may_pass_files(call) && in_program() && !runtime::in_handler() {
+        mapped::note_passed_files();
+    }
     if deed == Deed::Nothing || !signs::apply() {
         return make(call);
-    } else if is_sign(call) {
+    } else if is_turn {
+        outsiders::look_for_new_children();
+    }
+    if is_sign(call) {
         signs::before_giving();
-    } else if matches!(deed, Deed::Read { .. } | Deed::Receive | Deed::AwaitEvent | Deed::Sleep) {
+    } else if waits(call) {
         signs::before_waiting();
     }
-    let may_hear = match deed {
-        Deed::Lock | Deed::Meet => true,
-        // Even a failure is news, such as that a child has removed a name.
-        Deed::Examine | Deed::Open | Deed::Create | Deed::Remove | Deed::Rename => outsiders::may_share(),
-        _ => false,
-    };
-    if !may_hear {
+    if !may_hear(call) {
         return make(call);
     }
     let result = make(call).unwrap_or_else(|| call.make_staged());
-    signs::after_taking();
+    if !is_old_news(call) {
+        signs::after_taking(is_turn);
+    }
     Some(result)
 }

@@ -4,7 +4,10 @@
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::signals::{mains_process, own_process, programs_thread};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::{self, coherence::caches};
+use crate::remote::{
+    self,
+    coherence::{caches, devices},
+};
 use libc::pid_t;
 use lockclock::runtime;
 use lockclock_sys::clock;
@@ -30,11 +33,14 @@ fn own_dealer() -> Dealer {
 
 /// For a thread's creator.
 pub fn mains_dealer() -> Dealer {
-    *MAINS_DEALER.get_or_init(own_dealer)
+    let mains = *MAINS_DEALER.get_or_init(own_dealer);
+    inherit(mains);
+    mains
 }
 
 pub fn inherit(mains: Dealer) {
     MAINS_DEALER.get_or_init(|| mains);
+    devices::note_first_machine(mains.0);
 }
 
 /// What `gettid` gives the program.

@@ -14,6 +14,7 @@ use rustc_hash::FxBuildHasher;
 use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Stat, StatFs, StatxFlags};
 use rustix::fs::{fadvise, fstatfs, linkat, makedev, open, openat, statat, statx};
 use rustix::io::{Errno, read};
+use std::ffi::CString;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -114,6 +115,12 @@ impl Subject<'_> {
             None if self.1 => openat(self.0.start(), self.0.path, flags, Mode::empty()),
             None => openat(self.0.start(), self.0.path, flags | OFlags::NOFOLLOW, Mode::empty()),
         }
+    }
+
+    /// Its path from the root, without links.
+    pub fn path(self) -> Option<CString> {
+        let reached = self.reach().ok()?;
+        rustix::fs::readlink(format!("/proc/self/fd/{}", reached.as_raw_fd()), Vec::new()).ok()
     }
 
     /// Has the kernel ask the server for the attributes. If a folder's have changed, it looks that folder's names up again.

@@ -1,9 +1,13 @@
 //! Which tokens a system call needs.
 
 use super::caches::Subject;
+use super::folders::Change;
 use super::holder::{self, Use};
-use super::messages::{Cache, Key, Right, Want};
-use super::{lengths, names};
+use super::messages::{Cache, Key, Message, Naming, Right, Want};
+use super::post::{IS_OVER, send_to_manager};
+use super::{devices, lengths, names};
+use crate::base::file_systems::known_kind;
+use crate::base::stop;
 use crate::base::system_call::SystemCall;
 use crate::base::system_calls::Deed;
 use libc::c_int;
@@ -14,6 +18,7 @@ use rustix::io::Errno;
 pub struct Sequel {
     /// The cache in which it changes names.
     changes_names: Option<Cache>,
+    changes: Vec<Change>,
     /// The right that is needed for the file that it opens.
     opens: Option<Want>,
     /// The descriptor that it writes to without keeping the token.
@@ -30,10 +35,34 @@ pub fn acquire(subject: Subject, want: Want) -> Option<Use> {
 
 /// A call that `discards` the file's bytes does not depend on their number.
 fn acquire_found(subject: Subject, key: Key, want: Want, discards: bool) -> Option<Use> {
+    if want != Want::Remove && holder::right_to(key) < want.right() && !IS_OVER.get() {
+        name_if_in_doubt(subject, key, want);
+    }
     holder::acquire(key, want, Some(subject), |grant| {
+        if grant.is_in_vain && want != Want::Remove {
+            stop(format_args!(
+                "uses {:?} on a second machine, and one writes to it. They would not see the same bytes, since this file system uses \
+                 FS-Cache or invents its inode numbers; mount it without fsc or noserverino, or with use_ino, or give each thread a \
+                 file of its own",
+                subject.path().unwrap_or_default()
+            ));
+        }
         grant.is_stale.then(|| subject.renew());
         grant.length.filter(|_| !discards).inspect(|&length| lengths::check(subject, length));
     })
+}
+
+/// NFS's inode numbers are always the server's.
+fn name_if_in_doubt(subject: Subject, key: Key, want: Want) {
+    let is_cached_on_disk = devices::is_cached_on_disk(key.cache.device);
+    if (is_cached_on_disk || known_kind(key.cache.device) != Some(libc::NFS_SUPER_MAGIC))
+        && let Some(path) = subject.path().filter(|it| !it.to_bytes().ends_with(b" (deleted)"))
+    {
+        send_to_manager(
+            key,
+            Message::Naming(Naming { path, writes: want == Want::Write, is_cached_on_disk }),
+        );
+    }
 }
 
 /// What a call is about: its last name, or else its first descriptor.
@@ -78,6 +107,7 @@ pub fn may_need_any(call: SystemCall) -> bool {
     let is_cached = |subject: Subject| subject.find().is_some_and(|found| found.key.is_some());
     uses_files(call)
         && (call.deed() == Deed::SyncAll
+            || call.deed() == Deed::Examine && devices::is_beyond_first_machine()
             || call.descriptors().map(Subject::of_descriptor).any(is_cached)
             || call.names().any(|name| Subject(name, true).descriptor().is_none())
             || subject(call).is_some_and(is_cached))
@@ -85,6 +115,15 @@ pub fn may_need_any(call: SystemCall) -> bool {
 
 /// Gets the tokens. One that it gives must be kept until the call has been made, which then waits for nothing but a server.
 pub fn prepare(call: SystemCall) -> (Option<Use>, Sequel) {
+    let (used, mut sequel) = get_tokens(call);
+    if sequel.changes_names.is_some() && !matches!(call.deed(), Deed::Date | Deed::Alter) {
+        let may_lose_file = matches!(call.deed(), Deed::Remove | Deed::Rename);
+        sequel.changes = call.names().filter_map(|name| Change::begin(name, may_lose_file)).collect();
+    }
+    (used, sequel)
+}
+
+fn get_tokens(call: SystemCall) -> (Option<Use>, Sequel) {
     let mut sequel = Sequel::default();
     if call.deed() == Deed::Copy {
         return (prepare_copy(call, &mut sequel), sequel);
@@ -157,7 +196,9 @@ impl Sequel {
         let value = result?;
         self.opens.map(|want| acquire(Subject::of_descriptor(value as c_int), want));
         self.writes.map(|target| acquire(Subject::of_descriptor(target), Want::Write));
+        self.changes.iter().for_each(Change::report_made);
         self.changes_names.into_iter().for_each(names::announce);
+        self.changes.iter().for_each(Change::set_apart);
         // `dup2` reports no error of the file that it closes.
         owed.map(|()| value)
             .or_else(|error| if call.deed() == Deed::Close(1) { Ok(value) } else { Err(error) })

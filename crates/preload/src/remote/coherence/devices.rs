@@ -1,6 +1,10 @@
 //! Each machine numbers its mounts for itself. Libraries such as HDF5 know an open file by its device and inode, in memory that all
 //! threads share, and would take one file for several. So the program is shown a device that stands for the place of the mount.
+//!
+//! Machines that were cloned from one image would have it take several files for one. So all but the first show their own disks as
+//! devices that no other has.
 
+use super::caches::machine;
 use crate::base::context::ProcessWide;
 use crate::base::file_systems::is_known_incoherent;
 use crate::base::signature::Argument;
@@ -11,32 +15,78 @@ use lockclock_sys::clock;
 use rustc_hash::FxBuildHasher;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::sync::OnceLock;
 
 /// No driver has this.
 const MAJOR: u32 = 4094;
 
-/// By the count of this process's moves, and the real device.
-static SHOWN: ProcessWide<BTreeMap<(u32, u64), u64>> = ProcessWide::new(BTreeMap::new());
+/// The file systems that need no tokens, and that all machines share or that hold no files.
+const COMMON: [&[u8]; 8] = [b"lustre", b"gpfs", b"gfs2", b"ocfs2", b"proc", b"sysfs", b"devpts", b"devtmpfs"];
 
-fn shown(real: u64) -> u64 {
-    if !is_known_incoherent(real) {
-        return real;
-    }
-    let key = (clock::moves(), real);
-    let find = || {
-        let mounts = std::fs::read("/proc/self/mountinfo").ok()?;
-        let shown = place_in(&mounts, real)
-            .map_or(real, |place| makedev(MAJOR, FxBuildHasher.hash_one(place) as u32));
-        Some(SHOWN.with(|all| *all.entry(key).or_insert(shown)))
-    };
-    SHOWN.with(|all| all.get(&key).copied()).or_else(find).unwrap_or(real)
+/// What this machine's list of mounts says of a device.
+#[derive(Clone, Copy, Default)]
+struct Mount {
+    /// A hash of its place. Of several, the least, since machines may have mounted them in any order.
+    place: Option<u64>,
+    is_common: bool,
+    is_cached_on_disk: bool,
 }
 
-/// The place where a device is mounted. Of several, the least, since machines may have mounted them in any order.
-fn place_in(mounts: &[u8], device: u64) -> Option<&[u8]> {
-    let wanted = format!("{}:{}", major(device), minor(device));
-    let lines = mounts.split(|&byte| byte == b'\n').map(|line| line.split(|&byte| byte == b' '));
-    lines.filter_map(|mut fields| (fields.nth(2)? == wanted.as_bytes()).then(|| fields.nth(1))?).min()
+impl Mount {
+    fn listed_in(mounts: &[u8], device: u64) -> Self {
+        let wanted = format!("{}:{}", major(device), minor(device));
+        let lines =
+            mounts.split(|&byte| byte == b'\n').map(|line| Vec::from_iter(line.split(|&byte| byte == b' ')));
+        let its = lines.filter_map(|fields| match fields[..] {
+            [_, _, number, _, place, .., kind, _, options] if number == wanted.as_bytes() => {
+                Some((place, kind, options))
+            }
+            _ => None,
+        });
+        its.min().map_or(Self::default(), |(place, kind, options)| Self {
+            place: Some(FxBuildHasher.hash_one(place)),
+            is_common: COMMON.contains(&kind),
+            is_cached_on_disk: options.split(|&byte| byte == b',' || byte == b'=').any(|it| it == b"fsc"),
+        })
+    }
+
+    fn of(device: u64) -> Self {
+        let key = (clock::moves(), device);
+        let find = || {
+            let mount = Self::listed_in(&std::fs::read("/proc/self/mountinfo").ok()?, device);
+            Some(MOUNTS.with(|all| *all.entry(key).or_insert(mount)))
+        };
+        MOUNTS.with(|all| all.get(&key).copied()).or_else(find).unwrap_or_default()
+    }
+}
+
+/// By the count of this process's moves, and the real device.
+static MOUNTS: ProcessWide<BTreeMap<(u32, u64), Mount>> = ProcessWide::new(BTreeMap::new());
+/// Where `main` was when it created its first thread.
+static FIRST_MACHINE: OnceLock<u64> = OnceLock::new();
+
+pub fn note_first_machine(machine: u64) {
+    FIRST_MACHINE.get_or_init(|| machine);
+}
+
+pub fn is_beyond_first_machine() -> bool {
+    FIRST_MACHINE.get().is_some_and(|&first| first != machine())
+}
+
+/// Whether it is mounted with FS-Cache.
+pub fn is_cached_on_disk(device: u64) -> bool {
+    Mount::of(device).is_cached_on_disk
+}
+
+/// The device that the program is shown for a real one.
+pub fn shown(real: u64) -> u64 {
+    let hash = if is_known_incoherent(real) {
+        Mount::of(real).place
+    } else {
+        (is_beyond_first_machine() && !Mount::of(real).is_common)
+            .then(|| FxBuildHasher.hash_one((machine(), real)))
+    };
+    hash.map_or(real, |hash| makedev(MAJOR, hash as u32))
 }
 
 /// Changes the status that a call has just filled, if it is such a call.
@@ -67,9 +117,9 @@ pub fn renumber(call: SystemCall) {
 
 #[test]
 fn a_device_is_found_by_all_of_its_number() {
-    let mounts = b"1 0 0:51 / /scratch rw - nfs a:/s rw\n2 0 0:5 /x /work rw - nfs a:/h rw\n3 0 0:5 / /home rw - nfs a:/h rw\n";
-    assert_eq!(
-        [5, 51, 6].map(|minor| place_in(mounts, makedev(0, minor))),
-        [Some(&b"/home"[..]), Some(b"/scratch"), None]
-    );
+    let mounts = b"1 0 0:51 / /scratch rw - nfs a:/s rw,fsc=x\n2 0 0:5 /x /work rw - nfs a:/h rw\n3 0 0:5 / /home rw shared:1 - nfs a:/h rw\n";
+    let found = [5, 51, 6].map(|minor| Mount::listed_in(mounts, makedev(0, minor)));
+    let hash = |place: &[u8]| Some(FxBuildHasher.hash_one(place));
+    assert_eq!(found.map(|it| it.place), [hash(b"/home"), hash(b"/scratch"), None]);
+    assert_eq!(found.map(|it| it.is_cached_on_disk), [false, true, false]);
 }

@@ -2,7 +2,8 @@
 //!
 //! The requests for one file are served in turn. Each is granted once all whom it concerns have answered a recall.
 
-use super::messages::{Cache, Grant, Key, Recall, Right, Want};
+use super::messages::{Cache, Grant, Key, Naming, Recall, Right, Want};
+use super::paths::Paths;
 use lockclock_protocol::WorkerId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -23,6 +24,9 @@ pub struct Manager {
     written: BTreeMap<u64, History>,
     /// Whether that has been lost, so that a file which is not listed may have been written too.
     has_forgotten: bool,
+    pub paths: Paths,
+    /// The tokens that would not do.
+    in_vain: BTreeSet<Key>,
     outbox: Vec<(WorkerId, Key, Order)>,
 }
 
@@ -69,6 +73,15 @@ impl Manager {
             file.holders.remove(&client);
         }
         self.advance(key.inode);
+    }
+
+    pub fn handle_naming(&mut self, key: Key, naming: Naming) {
+        self.in_vain.extend((!self.paths.admits(key, naming)).then_some(key));
+    }
+
+    /// The workers that may have a regular file open.
+    pub fn holders(&self) -> BTreeSet<WorkerId> {
+        self.files.range(1..).flat_map(|(_, file)| file.holders.keys().map(|client| client.0)).collect()
     }
 
     pub fn handle_length(&mut self, key: Key, length: u64) {
@@ -144,7 +157,13 @@ impl Manager {
         let must_keep = want == Want::Remove && file.holders.keys().any(|other| other.1 != cache);
         file.keepers.extend(must_keep.then_some(client));
         let length = self.written.get(&inode).and_then(|it| it.length).filter(|_| is_stale);
-        Grant { is_stale, is_shared, must_keep, length }
+        Grant {
+            is_stale,
+            is_shared,
+            must_keep,
+            length,
+            is_in_vain: self.in_vain.contains(&Key { inode, cache }),
+        }
     }
 }
 
@@ -194,10 +213,20 @@ mod tests {
         orders(manager)
     }
 
-    const FRESH: Order =
-        Order::Grant(Grant { is_stale: false, is_shared: false, must_keep: false, length: None });
-    const STALE: Order =
-        Order::Grant(Grant { is_stale: true, is_shared: true, must_keep: false, length: None });
+    const FRESH: Order = Order::Grant(Grant {
+        is_stale: false,
+        is_shared: false,
+        must_keep: false,
+        length: None,
+        is_in_vain: false,
+    });
+    const STALE: Order = Order::Grant(Grant {
+        is_stale: true,
+        is_shared: true,
+        must_keep: false,
+        length: None,
+        is_in_vain: false,
+    });
 
     #[test]
     fn readers_anywhere_and_writers_on_one_machine_disturb_nobody() {

@@ -1,6 +1,7 @@
 //! What the manager of the tokens and their holders say to each other.
 
 use serde::{Deserialize, Serialize};
+use std::ffi::CString;
 
 /// One kernel's cache of one file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub struct Grant {
     pub must_keep: bool,
     /// The last [`Message::Length`], if the cache is stale.
     pub length: Option<u64>,
+    /// Whether the token [would not do](super::paths).
+    pub is_in_vain: bool,
 }
 
 /// What a holder is to give up.
@@ -69,8 +72,22 @@ pub enum Recall {
     Kept,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// A file that is about to be used, on a file system where tokens [may not do](super::paths).
+#[derive(Serialize, Deserialize)]
+pub struct Naming {
+    pub path: CString,
+    pub writes: bool,
+    pub is_cached_on_disk: bool,
+}
+
+#[derive(Serialize, Deserialize)]
 pub enum Message {
+    /// It comes before a request.
+    Naming(Naming),
+    /// This path may come to mean another file.
+    Unnamed(CString),
+    /// A name in this folder has changed.
+    Changed(CString),
     Want(Want),
     Grant(Grant),
     Recall(Recall),

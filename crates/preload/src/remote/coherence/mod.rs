@@ -16,12 +16,16 @@
 
 pub mod caches;
 mod calls;
-mod devices;
+mod children;
+pub mod devices;
+mod folders;
 mod holder;
 mod lengths;
+pub mod locks;
 mod manager;
 mod messages;
 mod names;
+mod paths;
 mod post;
 
 pub use messages::Want;
@@ -73,7 +77,7 @@ fn undisturbed<R>(work: impl FnOnce() -> R) -> R {
 /// To be called as a worker begins. Its deputies may be the first to open a file.
 pub fn start() {
     if applies() {
-        privately(|| HERE.find());
+        privately(|| (HERE.find(), children::note_check()));
     }
 }
 
@@ -180,13 +184,21 @@ pub fn before_spawn() {
     if applies() {
         flush_other_machines();
         undisturbed(|| privately(|| names::look_up(HERE)));
+        if !is_alone() && in_program() {
+            children::renew_folders();
+        }
     }
 }
 
-/// To be called when one has been waited for. It may have changed any name.
+/// To be called when one has been waited for. It may have changed any name, and any file.
 pub fn after_wait() {
-    if applies() && !is_alone() && is_in_use() {
+    if !applies() || is_alone() {
+        return;
+    } else if is_in_use() {
         undisturbed(|| privately(|| names::announce(names::outside())));
+    }
+    if in_program() && (!runtime::in_handler() || runtime::handlers::may_call()) {
+        children::renew_files();
     }
 }
 
@@ -200,6 +212,9 @@ pub fn receive(from: Peer, mail: &[u8], spawn: impl FnOnce(Box<dyn FnOnce() + Se
             post::with_manager(None, |it| it.handle_done(from.worker, key, is_open))
         }
         (key, Message::Length(length)) => post::with_manager(None, |it| it.handle_length(key, length)),
+        (key, Message::Naming(naming)) => post::with_manager(None, |it| it.handle_naming(key, naming)),
+        (_, Message::Unnamed(path)) => post::with_manager(None, |it| it.paths.forget(&path)),
+        (_, Message::Changed(folder)) => post::with_manager(None, |it| it.paths.note_changed(folder)),
         (key, Message::Grant(grant)) => holder::handle_grant(key, grant),
         (key, Message::Recall(recall)) => spawn(Box::new(move || holder::handle_recall(key, recall))),
     }

@@ -31,7 +31,7 @@ pub fn outside() -> Cache {
     Cache { machine: machine(), device: NO_DEVICE }
 }
 
-fn acquire(cache: Cache, want: Want) {
+pub fn acquire(cache: Cache, want: Want) {
     holder::acquire(Key { inode: INODE, cache }, want, None, |grant| {
         RENEWED.with(|(count, _)| *count += u64::from(grant.is_shared))
     });
@@ -43,7 +43,7 @@ pub fn announce(cache: Cache) {
 }
 
 /// Runs `renew`, if anything may have changed since that was last done for this key.
-fn once_per_change(key: Key, renew: impl FnOnce()) {
+pub fn once_per_change(key: Key, renew: impl FnOnce()) {
     acquire(key.cache, Want::Read);
     let (now, then) = RENEWED.with(|(count, renewed)| (*count, renewed.get(&key).copied().unwrap_or(0)));
     if then < now {

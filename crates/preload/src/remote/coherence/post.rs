@@ -52,7 +52,9 @@ pub fn with_manager<R>(client: Option<Peer>, work: impl FnOnce(&mut Manager) -> 
                 Order::Grant(grant) => Message::Grant(grant),
                 Order::Recall(recall) => Message::Recall(recall),
             };
-            office.clients.get(&worker).into_iter().for_each(|&client| send(client, key, message));
+            if let Some(&client) = office.clients.get(&worker) {
+                send(client, key, message);
+            }
         }
         result
     })

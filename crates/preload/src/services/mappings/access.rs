@@ -41,11 +41,7 @@ pub struct Facts {
     pub size: u64,
     pub is_linked: bool,
     mode: u32,
-    modified: [i64; 2],
 }
-
-/// A file's length, and when it was last modified.
-pub type Stamp = (u64, [i64; 2]);
 
 pub use restart::files::Stores;
 
@@ -54,14 +50,9 @@ impl Facts {
         let status = coherence::using(file, Want::Read, || status(file))?;
         Ok(Self {
             size: status.st_size as u64,
-            modified: [status.st_mtime, status.st_mtime_nsec as i64],
             is_linked: status.st_nlink > 0,
             mode: (fcntl_getfl(file)? & OFlags::RWMODE).bits(),
         })
-    }
-
-    pub fn stamp(&self) -> Stamp {
-        (self.size, self.modified)
     }
 
     /// Whether its descriptor is for reading, writing or both.

@@ -1,7 +1,7 @@
 //! The kinds of `madvise` that change bytes. They drop a private page, which then reads as what it was made from.
 
 use super::access::File;
-use super::blocks::{Block, Kind};
+use super::blocks::{Block, Kind, Sum, sum_of};
 use super::runs::clamp;
 use super::windows::{self, Window};
 use super::{PIECE_BYTES, bytes, clear, copy_changed, pieces};
@@ -24,7 +24,9 @@ pub fn follow(range: Range<usize>, advice: c_int) {
     if !drops && advice != libc::MADV_REMOVE {
         return;
     }
-    let outcome = match (windows::around(range.start), Block::around(range.start)) {
+    let listed = windows::around(range.start);
+    listed.filter(|_| drops).inspect(|it| reset_patches(Window::of(it), &range));
+    let outcome = match (listed, Block::around(range.start)) {
         (Some(listed), _) if !drops && listed.is_writable => return zero(range),
         // One that is followed has no stores.
         (Some(listed), _) if drops && listed.is_private && !listed.is_followed => {
@@ -37,9 +39,11 @@ pub fn follow(range: Range<usize>, advice: c_int) {
         (Some(_), _) => return,
         (_, None) if drops && !layout::is_heap(range.start) => reset_globals(range),
         (_, block) => match (block.as_ref().map_or(Kind::PrivateZeroes, |block| block.kind), block) {
+            (kind, Some(block)) if drops && block.has_sums && kind != Kind::SharedZeroes => {
+                reset_block(block, range)
+            }
             (Kind::PrivateZeroes, _) if drops => return zero(range),
             (Kind::SharedZeroes, _) if !drops => return zero(range),
-            (Kind::PrivateFile, Some(block)) if drops => reset_block(block, range),
             _ => return,
         },
     };
@@ -70,12 +74,54 @@ fn reset(
     Ok(())
 }
 
-/// A file that has no name any more cannot be read again. Most such pages were never written.
+fn refuse_dropping(page: usize) -> ! {
+    stop(format_args!(
+        "used madvise to undo its stores at {page:#x}, but the file of that private mapping has lost its name, or was mapped over \
+         another mapping, and cannot be read again; map it anew"
+    ))
+}
+
+fn reset_patches(window: &mut Window, range: &Range<usize>) {
+    let (patches, may_be_of_file) =
+        window.locked(|it| (it.runs.patched(range), it.state.is_patched_with_file));
+    for patch in patches {
+        if may_be_of_file {
+            refuse_dropping(patch.start);
+        }
+        // SAFETY: the program has mapped it.
+        clear(unsafe { bytes(patch) });
+    }
+}
+
+/// Without its file, a page can be given back its bytes only if they were zeroes, or if it has them still.
 fn reset_block(block: &Block, range: Range<usize>) -> Result<(), Errno> {
-    let Some(file) = block.trail.get().follow(OFlags::RDONLY) else { return Ok(()) };
+    let is_of_file = matches!(block.kind, Kind::PrivateFile | Kind::Patchwork);
+    let file = is_of_file.then(|| block.trail.get().follow(OFlags::RDONLY)).flatten();
+    let read =
+        |offset, into: &mut [u8]| file.as_ref().map_or(Ok(0), |it| File::Here(it.as_fd()).read(into, offset));
+    let offset_of = |address: usize| block.offset + (address - block.range().start) as u64;
     let part = clamp(&range, &block.range());
-    let offset = block.offset + (part.start - block.range().start) as u64;
-    (reset(part, offset, |offset, into| File::Here(file.as_fd()).read(into, offset)), parked::close(file)).0
+    let reset_page = |(page, &sum): (Range<usize>, &Sum)| {
+        // SAFETY: the program has mapped it.
+        let (now, mut first) = (unsafe { bytes(page.clone()) }, vec![0; PAGE_SIZE]);
+        if sum_of(now) == sum {
+            return Ok(());
+        } else if sum != Sum::default() {
+            read(offset_of(page.start), &mut first)?;
+        }
+        if sum_of(&first) != sum {
+            refuse_dropping(page.start);
+        }
+        now.copy_from_slice(&first);
+        Ok(())
+    };
+    let outcome = if block.kind == Kind::PrivateFile && file.is_some() {
+        reset(part.clone(), offset_of(part.start), read)
+    } else {
+        pieces(part.clone(), PAGE_SIZE).zip(&*block.sums(&part)).try_for_each(reset_page)
+    };
+    file.into_iter().for_each(parked::close);
+    outcome
 }
 
 /// Initialised globals are a private mapping of their file. Other globals, and stacks, are anonymous.

@@ -1,6 +1,7 @@
 //! Mappings whose stores reach no file, and which follow none: anonymous ones, and private ones of a file that are for writing.
 //!
-//! Each is a block of the shared heap, with a page that describes it, its contents, and a mark for each page that is unmapped.
+//! Each is a block of the shared heap, with a page that describes it, its contents, a mark for each page that is unmapped, and the
+//! [sum](sum_of) that each page began with.
 
 use super::access::File;
 use super::runs::clamp;
@@ -34,13 +35,22 @@ pub struct Block {
     pub kind: Kind,
     /// For a file: where it was read from.
     pub offset: u64,
+    /// Whether any page has begun with bytes of a file.
+    pub has_sums: bool,
     pub trail: StoredTrail,
 }
 
 const _: () = assert!(size_of::<Block>() <= PAGE_SIZE);
 
 fn marks_bytes(length: usize) -> usize {
-    (length / PAGE_SIZE).next_multiple_of(PAGE_SIZE)
+    (length / PAGE_SIZE * (1 + size_of::<Sum>())).next_multiple_of(PAGE_SIZE)
+}
+
+/// A page's checksum. It is zeroes if, and only if, the page is.
+pub type Sum = [u8; 4];
+
+pub fn sum_of(page: &[u8]) -> Sum {
+    if page == [0; PAGE_SIZE] { Sum::default() } else { crc32fast::hash(page).max(1).to_ne_bytes() }
 }
 
 /// Reads a file into memory that is zeroes.
@@ -87,10 +97,12 @@ impl Block {
     /// Takes back the freed block that holds `address`, as a mapping of which no page is mapped.
     pub fn make_again(address: usize, kind: Kind) -> Option<&'static mut Self> {
         let room = heap::allocate_again(address)?;
+        let left = room.len() - PAGE_SIZE;
+        let lengths = (left - marks_bytes(left)..left).step_by(PAGE_SIZE);
+        let length = lengths.take_while(|&it| it + marks_bytes(it) <= left).last().expect("the first fits");
         // SAFETY: the block is ours, and zeroed.
         let block = unsafe { &mut *(room.start as *mut Self) };
-        (block.magic, block.length, block.kind) =
-            (MAGIC, room.len() - PAGE_SIZE - marks_bytes(room.len()), kind);
+        (block.magic, block.length, block.kind) = (MAGIC, length, kind);
         block.mark(&block.range(), true);
         Some(block)
     }
@@ -111,6 +123,27 @@ impl Block {
         let at = |address: usize| all.end + (address - all.start) / PAGE_SIZE;
         // SAFETY: the marks are in the block.
         unsafe { bytes(at(part.start)..at(part.end)) }
+    }
+
+    pub fn sums(&self, part: &Range<usize>) -> &'static mut [Sum] {
+        let (all, part) = (self.range(), clamp(part, &self.range()));
+        let at = |address: usize| {
+            all.end + all.len() / PAGE_SIZE + (address - all.start) / PAGE_SIZE * size_of::<Sum>()
+        };
+        // SAFETY: they follow the marks, within the block.
+        unsafe { bytes(at(part.start)..at(part.end)) }.as_chunks_mut().0
+    }
+
+    /// Notes what the pages of a part hold, which have just been mapped, perhaps from a file.
+    pub fn note_contents(&mut self, part: &Range<usize>, is_from_file: bool) {
+        if is_from_file && !self.has_sums {
+            self.has_sums = true;
+        }
+        if self.has_sums {
+            // SAFETY: the program has mapped it.
+            let pages = unsafe { bytes(part.clone()) }.chunks(PAGE_SIZE);
+            self.sums(part).iter_mut().zip(pages).for_each(|(sum, page)| *sum = sum_of(page));
+        }
     }
 
     /// True if that leaves none of the whole mapped.

@@ -100,6 +100,7 @@ fn copy_privately(request: &Request) -> Result<usize, Errno> {
     block.offset = request.offsets.start;
     block.trail.set(trail);
     blocks::read_in(range.clone(), request.file, block.offset).inspect_err(|_| block.unmap(&range))?;
+    block.note_contents(&range, true);
     publish_contents();
     Ok(range.start)
 }
@@ -141,10 +142,16 @@ fn replace(
     files::vacate(&range);
     // SAFETY: the program has asked for the range to be replaced.
     clear(unsafe { bytes(range.clone()) });
+    let is_from_file = request.is_some();
     match request {
         Some(request) if request.is_shared => files::place(&request, &range)?,
         Some(request) => blocks::read_in(range.clone(), request.file, request.offsets.start)?,
         None => {}
+    }
+    if let Some(block) = Block::around(range.start) {
+        block.note_contents(&range, is_from_file);
+    } else if let Some(listed) = windows::around(range.start).filter(|_| is_from_file) {
+        Window::of(&listed).locked(|window| window.state.is_patched_with_file = true);
     }
     Ok(range.start)
 }

@@ -101,14 +101,7 @@ impl Window {
             return false;
         }
         publish_stores();
-        let parts = std::slice::from_ref(&part);
-        let has_written =
-            self.locked(|it| it.state.watcher.is_none().then(|| it.write_parts(parts, occasion)));
-        has_written.unwrap_or_else(|| {
-            self.settle();
-            self.write_back(part, occasion);
-            true
-        })
+        self.locked(|it| it.write_parts(std::slice::from_ref(&part), occasion))
     }
 
     /// The same for parts that are in order. The thread must have published, and then locked the window.
@@ -129,7 +122,7 @@ impl Window {
             outcome => outcome,
         };
         if (!changed.is_empty() || occasion == Occasion::Syncing)
-            && let Err(error) = self.keeping_stamp(write)
+            && let Err(error) = self.as_own(occasion, write)
         {
             stop(format_args!(
                 "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
@@ -140,13 +133,25 @@ impl Window {
         !changed.is_empty()
     }
 
+    /// Runs a `write`, and keeps that from ending the proof that nobody else has changed the file.
+    fn as_own(
+        &mut self,
+        occasion: Occasion,
+        write: impl FnOnce(&mut Self) -> Result<(), Errno>,
+    ) -> Result<(), Errno> {
+        if occasion == Occasion::Exiting {
+            return write(self);
+        }
+        self.check_proof();
+        write(self).map(|()| self.note_own_stores())
+    }
+
     fn write(
         &mut self,
         changed: &[Range<usize>],
         foreign: &Foreign,
         occasion: Occasion,
     ) -> Result<(), Errno> {
-        self.state.passes += 1;
         self.state.extent = changed.last().map_or(0, |last| self.offset_of(last.end)).max(self.state.extent);
         let write = |file: File| {
             let end_of_file = self.showing(&(0..file.facts()?.size)).end;
@@ -238,7 +243,6 @@ impl Window {
         }
         let earlier = self.state.changed.take().unwrap_or(offsets.clone());
         self.state.changed = Some(earlier.start.min(offsets.start)..earlier.end.max(offsets.end));
-        self.state.passes += 1;
         if !is_alone()
             && (self.state.is_networked || self.state.is_view && self.state.is_fetched)
             && (self.state.is_view || self.state.home.is_some())
@@ -247,9 +251,6 @@ impl Window {
         }
         if self.state.is_view {
             return;
-        }
-        if matches!(writer, Writer::Program(_)) {
-            self.renew_stamp();
         }
         match (self.read_again(&part, writer), writer) {
             (Ok(()), _) | (Err(Errno::NOENT), Writer::Other) => {}
@@ -264,7 +265,11 @@ impl Window {
         let (reach, given) = (self.reach(), if let Writer::Program(file) = writer { file } else { None });
         for piece in self.runs.shown(part).into_iter().flat_map(|run| pieces(run, PIECE_BYTES)) {
             let (offset, mut now) = (self.offset_of(piece.start), vec![0; piece.len()]);
-            match reach.read(given, offset, &mut now)? {
+            let read = match (reach.read(given, offset, &mut now), self.state.kept) {
+                (Err(Errno::NOENT), Some(holder)) => File::There(holder).read(&mut now, offset),
+                (read, _) => read,
+            };
+            match read? {
                 0 if offset >= self.state.extent => break,
                 0 => {}
                 count => self.state.extent = self.state.extent.max(offset + count as u64),
@@ -276,7 +281,6 @@ impl Window {
                 None => copy_changed(&now, contents),
                 Some(twin) if now == twin => {}
                 Some(twin) => {
-                    self.state.finds += 1;
                     if matches!(writer, Writer::Other) {
                         unsaved::places_within(&piece).into_iter().for_each(|at| now[at] = twin[at]);
                     }

@@ -47,7 +47,6 @@ impl Claim {
             return Ok(());
         }
         refuse_section();
-        self.settle();
         heap::charge(if self.listed.is_placed { 0 } else { copies * total(&gaps) }).ok_or(Errno::NOMEM)?;
         self.fill(&gaps, file, |window| {
             window.runs.map(part);
@@ -112,7 +111,10 @@ impl Claim {
     /// Reads the file into ranges that no other thread uses yet. Then `open` lets them, under the window's lock.
     fn fill(&mut self, ranges: &[Range<usize>], file: Option<File>, open: impl FnOnce(&mut Window)) {
         let (reach, twin, is_soiled) = self.locked(|window| {
-            (window.state.changed, window.state.calls) = (None, window.state.calls + 1);
+            window.state.changed = None;
+            if window.runs.is_empty() || window.state.is_view {
+                window.prove_in_advance(total(ranges));
+            }
             (window.reach(), window.state.twin, window.state.is_soiled)
         });
         let (copy, mut extent) = (if is_soiled { copy_changed } else { copy_to_zeroes }, 0);

@@ -3,9 +3,9 @@
 use super::access::File;
 use super::contents::Occasion;
 use super::files::with_claim;
+use super::kept;
 use super::views::{self, Role};
 use super::windows::{self, Claim, Window};
-use super::{kept, watch};
 use crate::base::context::{MAIN, me};
 use crate::base::system_call::borrow;
 use crate::remote::mapped::Mapped;
@@ -25,9 +25,6 @@ pub fn note_names() {
 }
 
 pub fn before_leaving() {
-    if watch::is_on() {
-        windows::for_each(|it| it.is_writable, Window::settle);
-    }
     views::homes().into_iter().for_each(|start| _ = with_claim(start, Claim::move_home));
     kept::windows().into_iter().for_each(|start| _ = with_claim(start, Claim::give_descriptor_up));
 }

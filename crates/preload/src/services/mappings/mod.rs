@@ -8,9 +8,9 @@
 //!   child, a [sign](signs) to another program, `msync`, `munmap`, or the program's end in any way. `msync`, `fsync`, a child and the end are given every saved
 //!   store, and the others those that their thread has been shown.
 //! - The copy is given the file's bytes after anything has changed them, and that is published: after a system call
-//!   by descriptor or by name, the wait for a child, or `MS_INVALIDATE`.
+//!   by descriptor or by name, the wait for a child, `MS_INVALIDATE`, or any call that may have brought another program's sign.
 //!
-//! [Another program](outsiders) that uses the file meanwhile is kept in step, or else the job stops.
+//! Neither half is left out but on [proof](proofs) that it would change nothing.
 
 mod access;
 mod addresses;
@@ -28,12 +28,13 @@ mod kept;
 mod leaving;
 mod offsets;
 pub mod outsiders;
+mod passes;
 pub mod private;
+mod proofs;
 mod reach;
 mod runs;
 mod scratch;
 pub mod signs;
-mod stamps;
 pub mod transfers;
 pub mod unsaved;
 pub mod unseen;

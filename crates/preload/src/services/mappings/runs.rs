@@ -50,6 +50,12 @@ impl Runs {
         shown.map(|(run, _)| clamp(run, part)).filter(|piece| !piece.is_empty()).collect()
     }
 
+    /// The pieces of `part` over which something else has been mapped.
+    pub fn patched(&self, part: &Range<usize>) -> Vec<Range<usize>> {
+        let patched = self.0.iter().filter(|(_, usage)| *usage == Use::Patched);
+        patched.map(|(run, _)| clamp(run, part)).filter(|piece| !piece.is_empty()).collect()
+    }
+
     /// The pieces of `part` where nothing is mapped.
     pub fn gaps(&self, part: &Range<usize>) -> Vec<Range<usize>> {
         self.as_map().gaps(part).collect()

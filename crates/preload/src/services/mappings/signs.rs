@@ -4,15 +4,20 @@
 //! They catch up after a call by which the program may have been given one.
 //!
 //! A write-back looks only at the blocks whose [tripwires](lockclock_sys::image::Tripwires) say that they may have changed since this thread's last.
-//! If there are none, it makes no call. Catching up is a pass over the whole file, so for large ones it has a [`Budget`],
-//! beyond which it is done only if the file [may have changed](super::stamps).
+//! If there are none, it makes no call. Catching up is a pass over the whole file, unless a [`Proof`] spares that.
+//!
+//! A job that is killed loses the stores since its last sign, as if it had been killed just then. So that those are few, each thread
+//! also writes its own back before it waits in the kernel, and now and then when it synchronises.
 
 use super::contents::{Occasion, Writer, publish_stores};
-use super::outsiders::{ALL, HEAD_BYTES, SMALL_BYTES, beside_watch};
+use super::outsiders::HEAD_BYTES;
+use super::passes::{COARSE_TICK, time_of_day};
+use super::proofs::{Hearing, Proof};
 use super::publish_quietly;
 use super::runs::clamp;
-use super::windows::{Window, for_each};
-use crate::base::context::{Flag, Solo, in_program, is_alone, is_child, me};
+use super::windows::Window;
+use crate::base::commons;
+use crate::base::context::{Solo, in_program, is_alone, is_child, me};
 use crate::base::halting::IS_HALTED;
 use crate::base::neighbours::neighbours;
 use crate::remote::mapped::{self, MAPPED, Mapped, Slots};
@@ -21,41 +26,46 @@ use crate::{remote, restart};
 use lockclock::runtime;
 use lockclock_memory::Block;
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_sys::clock;
 use lockclock_sys::image::Seen;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// A thread earns time for passes at this fraction of the time that it spends otherwise.
-const WORK_PER_PASS: u32 = 2;
-/// It begins with so much, and saves no more than that or the cost of so many passes.
-const FIRST_CREDIT: Duration = Duration::from_secs(2);
-const PASSES_SAVED: u32 = 8;
-/// It searches for other programs' mappings again after so many times as long as the last search took.
-const RESTS_PER_SEARCH: u32 = 10;
+/// A thread that gives no sign writes its stores back after so long, and after so many times as long as that last took.
+const INTERVAL: Duration = Duration::from_secs(10);
+const RESTS_PER_WRITE_BACK: u32 = 100;
 
-/// One thread's time for passes over large copies.
+/// What this thread knew when it last took a sign.
 #[derive(Default)]
-struct Budget {
-    /// What it has spent and not yet earned, as of `since`.
-    debt: Duration,
-    since: Duration,
-    last_cost: Duration,
-    next_search: Duration,
+struct Heard {
+    /// The version of the list of windows, and whether a child may have been running. `None` if a window had no proof.
+    circumstances: Option<(u64, bool)>,
+    proofs: Vec<Proof>,
+    time_of_day: Duration,
 }
 
-impl Budget {
-    fn permits(&mut self, now: Duration) -> bool {
-        let earned = now.saturating_sub(std::mem::replace(&mut self.since, now)) / WORK_PER_PASS;
-        self.debt = self.debt.saturating_sub(earned);
-        self.debt < FIRST_CREDIT.max(self.last_cost * PASSES_SAVED)
-    }
+/// The write-backs of this thread's own stores.
+#[derive(Default)]
+struct Own {
+    written: Written,
+    asking: Option<u64>,
+    is_due_at: Option<Duration>,
+}
 
-    fn charge(&mut self, now: Duration) {
-        self.last_cost = now.saturating_sub(std::mem::replace(&mut self.since, now));
-        self.debt += self.last_cost;
-    }
+/// Whether no program but a child can get at a window's file.
+fn is_jobs_alone(window: &Window) -> bool {
+    window.trail.get().is_of_removed() && !MAPPED.glance_at(|list| list.has_passed_files)
+}
+
+/// The addresses from the first copy to the last.
+fn hull() -> Option<Range<usize>> {
+    MAPPED.glance_at(|list| {
+        let copies = list.followed().filter(|it| it.is_copy()).map(Mapped::range);
+        copies.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
+    })
 }
 
 /// The copies, as of this thread's last write-back.
@@ -78,7 +88,7 @@ impl Written {
     fn is_current(&mut self, may_have_children: bool) -> bool {
         let wires = runtime::tripwires();
         let circumstances = (MAPPED.glance_at(Slots::version), may_have_children);
-        let is_same = self.circumstances == Some(circumstances) && !IS_OWED.get();
+        let is_same = self.circumstances == Some(circumstances);
         if is_same && self.runs.values_mut().all(|run| run.is_current(wires)) {
             return true;
         } else if !is_same {
@@ -90,10 +100,7 @@ impl Written {
 
     /// The blocks with stores that may have come before this sign, and not before the last. `None` if a thread has come or gone.
     fn ask_threads(&mut self) -> Option<BTreeSet<Block>> {
-        let hull = MAPPED.glance_at(|list| {
-            let copies = list.followed().filter(|it| it.is_copy()).map(Mapped::range);
-            copies.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
-        })?;
+        let hull = hull()?;
         let mut is_whole = true;
         let mut threads = BTreeSet::from([me()]);
         if !is_alone() && self.may_have_heard() {
@@ -132,23 +139,18 @@ impl Written {
     fn renew(&mut self, may_have_children: bool) {
         synchronisation::before_rpc();
         publish_stores();
-        IS_OWED.set(false);
         let mut earlier = std::mem::take(&mut self.runs);
         MAPPED.with(|list| {
             self.circumstances = Some((list.version(), may_have_children));
             for listed in list.followed().filter(|it| it.is_copy()) {
-                let give = |window: &mut Window| self.give(window, &mut earlier, may_have_children);
-                beside_watch(Window::of(listed), |window| window.locked(give));
+                Window::of(listed).locked(|window| self.give(window, &mut earlier, may_have_children));
             }
         });
     }
 
     /// Writes a locked window back.
     fn give(&mut self, window: &mut Window, earlier: &mut BTreeMap<usize, Seen>, may_have_children: bool) {
-        if window.state.watcher.is_some() {
-            // A write-back that a child has been spared stays so until that has answered. It may be opening the file just now.
-            return IS_OWED.set(true);
-        } else if window.trail.get().is_of_removed() && !may_have_children {
+        if is_jobs_alone(window) && !may_have_children {
             return;
         }
         let (wires, mut parts) = (runtime::tripwires(), Vec::new());
@@ -174,23 +176,27 @@ impl Written {
     }
 }
 
-static BUDGET: Solo<Budget> = Solo::new();
+static HEARD: Solo<Heard> = Solo::new();
 static WRITTEN: Solo<Written> = Solo::new();
-static IS_OWED: Flag = Flag::new();
+static OWN: Solo<Own> = Solo::new();
 
-/// Whether there is any copy, and this thread is at a place where it can pass over that. No handler runs during a pass.
+/// Whether any window follows its file, and this thread is at a place where it can pass over that. No handler runs during a pass.
 pub fn apply() -> bool {
     let may_adjourn = runtime::in_handler() && runtime::handlers::may_call();
     in_program()
         && (!runtime::in_handler() || is_alone() || may_adjourn)
-        && mapped::are_any_copies()
+        && mapped::are_any()
         && !(is_child() || IS_HALTED.get())
         && (may_adjourn || !runtime::is_in_call())
 }
 
+fn may_have_stores() -> bool {
+    apply() && mapped::are_any_copies()
+}
+
 /// To be called before the program gives a sign. It may be in the middle of a function on a stream.
 pub fn before_giving() {
-    if !apply() {
+    if !may_have_stores() {
         return;
     }
     let may_have_children = (neighbours().may_have_children)();
@@ -201,78 +207,85 @@ pub fn before_giving() {
     });
 }
 
-/// To be called before it waits, perhaps for the answer to one.
+/// To be called before it waits in the kernel. Other threads' stores are left to those, so one that only watches them fetches nothing.
 pub fn before_waiting() {
-    if IS_OWED.get() {
-        before_giving();
+    let Some(hull) = may_have_stores().then(hull).flatten() else { return };
+    OWN.with(|Own { written, asking, .. }| {
+        let earlier = asking.unwrap_or_else(|| runtime::stored_since(u64::MAX, hull.clone()).1);
+        runtime::tripwires();
+        let (stored, latest) = runtime::stored_since(earlier, hull);
+        *asking = Some(latest);
+        if !stored.is_empty() {
+            written.stored = Some(BTreeSet::from_iter(stored));
+            written.renew((neighbours().may_have_children)());
+        }
+    });
+}
+
+/// To be told of each call by which it synchronises.
+pub fn before(call: &Call) {
+    let is_programs = match *call {
+        Call::Lock(lock) => commons::is_programs(lock),
+        _ => matches!(call, Call::Ask(Question::Barrier(_))),
+    };
+    if !is_programs || runtime::in_handler() || !may_have_stores() {
+        return;
+    }
+    let began = clock::now();
+    let first = |own: &mut Own| {
+        // From now on its stores are noted, with those that it is about to publish.
+        own.asking = own.asking.or_else(|| Some(runtime::stored_since(u64::MAX, hull()?).1));
+        runtime::tripwires();
+        *own.is_due_at.insert(began + INTERVAL)
+    };
+    if began >= OWN.with(|own| own.is_due_at.unwrap_or_else(|| first(own)))
+        && !commons::is_in_programs_section()
+    {
+        before_waiting();
+        let rest = INTERVAL.max(clock::now().saturating_sub(began) * RESTS_PER_WRITE_BACK);
+        OWN.with(|own| own.is_due_at = Some(began + rest));
     }
 }
 
-/// To be called when it may have been given one.
-pub fn after_taking() {
-    if apply() {
-        catch_up();
+/// Whether a file with this time of change, in seconds, can hold a sign that this thread has not taken. A server's clock may be slow.
+pub fn may_be_new(changed: i64) -> bool {
+    const SKEW: Duration = Duration::from_secs(1);
+    Duration::from_secs(changed.unsigned_abs()) + COARSE_TICK + SKEW >= HEARD.with(|it| it.time_of_day)
+}
+
+/// To be called when it may have been given a sign, perhaps by taking its turn at a lock or a semaphore.
+pub fn after_taking(is_turn: bool) {
+    if !apply() {
+        return;
+    }
+    let has_passed = HEARD.with(|heard| {
+        let hearing = Hearing::new(is_turn);
+        heard.time_of_day = time_of_day();
+        let circumstances = (MAPPED.glance_at(Slots::version), hearing.may_have_children);
+        if heard.circumstances == Some(circumstances) && heard.proofs.iter().all(|it| it.holds(&hearing)) {
+            return false;
+        }
+        synchronisation::before_rpc();
+        heard.proofs.clear();
+        MAPPED.with(|list| {
+            heard.circumstances = Some((list.version(), hearing.may_have_children));
+            list.followed().for_each(|listed| Window::of(listed).locked(|it| heard.visit(it, &hearing)));
+        });
+        heard.circumstances.is_none()
+    });
+    if has_passed {
         publish_quietly();
     }
 }
 
-/// Has each copy catch up that another program could be using.
-fn catch_up() {
-    synchronisation::before_rpc();
-    let may_have_children = (neighbours().may_have_children)();
-    let permits = BUDGET.with(|budget| budget.permits(clock::now()));
-    let searches = !permits && BUDGET.with(|budget| clock::now() >= budget.next_search);
-    let (mut room, mut has_large, mut searching) = (SMALL_BYTES, false, Duration::ZERO);
-    let mut may_have_changed = |window: &mut Window| {
-        let began = clock::now();
-        let may = window.may_have_changed(searches);
-        searching += clock::now().saturating_sub(began);
-        may
-    };
-    let visit = |window: &mut Window| {
-        let (bytes, trail, watcher) = window.locked(|it| (it.runs.bytes(), it.trail.get(), it.state.watcher));
-        if trail.is_of_removed() && !may_have_children {
-            return;
-        }
-        if let Some(rest) = room.checked_sub(bytes) {
-            room = rest;
-            beside_watch(window, Window::catch_up_with_others);
-        } else if watcher.is_none() && (window.locked(&mut may_have_changed) || permits) {
-            has_large = true;
-            let pass = |it: &mut Window| it.stamping(|it| it.catch_up(&ALL, Writer::Other));
-            beside_watch(window, |window| (window.settle(), window.locked(pass)).1);
-        }
-    };
-    runtime::privately(|| for_each(Mapped::is_copy, visit));
-    if searches {
-        BUDGET.with(|budget| budget.next_search = clock::now() + searching * RESTS_PER_SEARCH);
-    }
-    if has_large {
-        BUDGET.with(|budget| budget.charge(clock::now()));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// How many of 1,000 signs get a pass that takes a second, if so many milliseconds of work come before each.
-    fn passes(work: u64) -> usize {
-        let (mut budget, mut now) = (Budget::default(), Duration::ZERO);
-        let sign = |_: &u32| {
-            now += Duration::from_millis(work);
-            let permits = budget.permits(now);
-            if permits {
-                now += Duration::from_secs(1);
-                budget.charge(now);
+impl Heard {
+    /// Has a locked window catch up. A view shows what its kernel does, but natively a child would be on the same machine.
+    fn visit(&mut self, window: &mut Window, hearing: &Hearing) {
+        if hearing.may_have_children || !(window.state.is_view || is_jobs_alone(window)) {
+            match window.take_news(hearing) {
+                Some(proof) => self.proofs.push(proof),
+                None => self.circumstances = None,
             }
-            permits
-        };
-        (0..1000).filter(sign).count()
-    }
-
-    #[test]
-    fn only_signs_in_quick_succession_go_without_a_pass() {
-        assert_eq!([passes(2000), passes(0)], [1000, 8]);
+        }
     }
 }

@@ -37,7 +37,7 @@ pub fn catch_up_with_outside() {
     copies::adopt();
     // No handler runs while the thread holds the list's lock, or a window's.
     if (!runtime::in_handler() || is_alone() || runtime::handlers::may_call()) && are_any() {
-        for_each(|_| true, Window::catch_up_with_others);
+        for_each(|_| true, |window| window.locked(Window::catch_up_with_others));
         publish_quietly();
     }
 }
@@ -90,6 +90,7 @@ pub fn before_exit() {
 pub fn before_spawn() {
     if are_any() && !runtime::in_handler() {
         write_back_all(Occasion::Reading);
+        for_each(|_| true, |window| window.locked(Window::note_child));
     }
     remote::coherence::before_spawn();
 }
@@ -150,9 +151,7 @@ impl MappedFile {
     pub fn write_back(&self, offsets: Range<u64>) {
         let mut has_written = false;
         let write_back = |window: &mut Window| {
-            if window.locked(|it| (it.state.calls += 1, it.state.watcher).1).is_some() {
-                window.settle();
-            }
+            window.locked(Window::check_proof);
             has_written |= window.write_back(window.showing(&offsets), Occasion::Reading);
         };
         for_each(|mapped| mapped.file == self.identity && mapped.is_writable, write_back);
@@ -176,7 +175,13 @@ impl MappedFile {
 
     /// Has its mappings show what has changed at these offsets.
     fn catch_up(&self, offsets: Range<u64>) {
-        let catch_up = |window: &mut Window| window.catch_up(&offsets, Writer::Program(Some(self.file)));
+        let catch_up = |window: &mut Window| {
+            // Only those have had their proofs checked before the call.
+            if window.state.twin.is_some() {
+                window.note_own_call();
+            }
+            window.catch_up(&offsets, Writer::Program(Some(self.file)));
+        };
         for_each(|mapped| mapped.file == self.identity, |window| window.locked(catch_up));
         publish_quietly();
     }

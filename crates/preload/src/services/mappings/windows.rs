@@ -67,20 +67,9 @@ pub struct State {
     pub extent: u64,
     /// Takes in all offsets that have changed in the file since the claim's holder began to read it.
     pub changed: Option<Range<u64>>,
-    /// If a write-back for a running child has been left out: the worker that has watched the file since, and whether another program
-    /// is already known to have used it.
-    pub watcher: Option<WorkerId>,
-    pub was_read_behind: bool,
-    /// How many calls the program has made on the file, and how often the runtime has used it.
-    pub calls: u64,
-    pub passes: u64,
-    /// How often a pass has found that the file has changed.
-    pub finds: u64,
-    /// Its [stamp](super::stamps) when it was last known to have no news, and whether it has had some with the same stamp.
-    pub stamp: Option<super::access::Stamp>,
-    pub changes_unstamped: bool,
-    /// Whether no other program had it mapped for storing at the last search, and none has been seen to change it since.
-    pub is_unshared: bool,
+    /// Whether another file, and not only zeroes, has been mapped over a part of it.
+    pub is_patched_with_file: bool,
+    pub proofs: super::proofs::Proofs,
 }
 
 /// A [`Trail`] in shared memory.
@@ -156,6 +145,10 @@ impl Window {
         if self.users.try_push(worker).is_err() {
             stop(format_args!("is one of more than {MAX_USERS} threads that use one mapped file"));
         }
+    }
+
+    pub fn users(&self) -> &[WorkerId] {
+        &self.users
     }
 
     pub fn has_other_users(&self) -> bool {
