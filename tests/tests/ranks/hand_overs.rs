@@ -58,12 +58,11 @@ fn elsewhere_an_exit_then_leaves_its_lock_locked() {
 }
 
 #[test]
-fn under_auto_closing_a_log_is_no_publication_even_after_a_kernels_lock() {
-    for mechanism in MECHANISMS {
-        let case = "do_not_make_closing_a_log_a_publication";
-        assert_eq!(
-            run("kernel_locks", case, "--nodes 2 --ranks 2 --consistency auto", mechanism).success(),
-            "ok\nok\n"
-        );
+fn under_auto_or_continue_closing_a_log_saves_nothing_even_after_a_kernels_lock() {
+    let case = "do_not_make_closing_a_log_a_publication";
+    for options in ["--nodes 2 --ranks 2 --consistency auto", &format!("{JOB} {}", MODES[1])] {
+        for mechanism in MECHANISMS {
+            assert_eq!(run("kernel_locks", case, options, mechanism).success(), "ok\nok\n", "{options}");
+        }
     }
 }

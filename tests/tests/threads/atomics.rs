@@ -309,7 +309,9 @@ fn atomics_in_generated_code_lose_no_update() {
 #[test]
 fn a_page_comes_from_its_last_writer_whatever_that_is_doing() {
     run_unpolled("--nodes 3 --count-main", "waits");
-    run_unpolled("--nodes 3 --count-main --strict", "straddle");
+    for remedy in ["--strict", "--races warn"] {
+        run_unpolled(&format!("--nodes 3 --count-main {remedy}"), "straddle");
+    }
 }
 
 #[test]
