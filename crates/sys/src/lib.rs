@@ -23,6 +23,7 @@ pub mod source;
 pub mod spin;
 pub mod spool;
 pub mod stack;
+pub mod stand_in;
 pub mod tasks;
 pub mod user_signal;
 pub mod warden;

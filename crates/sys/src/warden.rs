@@ -242,8 +242,13 @@ pub enum ToWorker {
     Offsets(bool),
     /// How far it had got ready for each of the users' signals, before the job went back, and until when [`since_boot`] they wait for that.
     Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()], Duration),
-    /// How that child is to have itself watched, if it is.
-    Watch(Option<crate::watcher::Plan>),
+    /// How that child is to have itself watched.
+    Watch {
+        /// None if it need not be.
+        plain: Option<crate::watcher::Plan>,
+        /// If it is given a [stand-in](crate::stand_in) for a file.
+        guarded: crate::watcher::Plan,
+    },
     /// Whether it has descended from the program, if that is known.
     Descends(Option<bool>),
     /// Take whatever answer has come for your call, and say again where you stand. To a rank that has prepared: all

@@ -4,7 +4,7 @@
 //! the [`Listener`] over. From then on each call that the filter names waits until it is answered. That needs Linux 5.8 and no privilege.
 //!
 //! This is no sandbox: a child could change a name after it has been read. A filter cannot be taken off, and its calls fail once
-//! the listener is closed, so that must be [kept](Listener::let_all_proceed) for as long as any such process lives.
+//! the listener is closed, so that must be [kept](Listener::answer_all) for as long as any such process lives.
 //!
 //! A handler without `SA_RESTART` makes a waiting call fail with `EINTR`, which `dash` does not expect of `cd` or of a pattern. So each
 //! handler of `SIGCHLD` is given that flag. No program can rely on its lack, since the signal may as well come just before a call.
@@ -313,11 +313,11 @@ impl Listener {
         let _has_waited = unsafe { self.control(libc::SECCOMP_IOCTL_NOTIF_SEND, &raw const answer as usize) };
     }
 
-    /// Has every call made, until all the processes have ended.
-    pub fn let_all_proceed(&self) {
+    /// Has every call made for which no error is given, until all the processes have ended.
+    pub fn answer_all(&self, error_of: impl Fn(&Call) -> Option<Errno>) {
         loop {
             match self.wait(None) {
-                News::Call => self.take().iter().for_each(|call| self.answer(call, None)),
+                News::Call => self.take().iter().for_each(|call| self.answer(call, error_of(call).map(Err))),
                 News::Nothing => {}
                 News::End => return,
             }

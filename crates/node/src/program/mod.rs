@@ -237,6 +237,7 @@ fn environment(
 ) -> Result<Environment, ProgramError> {
     let (threads, preloads) = (mode == Mode::Threads, preloads(mode));
     variables.insert(Policy::VARIABLE.into(), policy.encode().into());
+    variables.retain(|name, _| threads || name != lockclock_sys::stand_in::DOOR_VARIABLE);
     let mut add = |name: &str, ours: &Path, is_first: bool| {
         let theirs = variables.remove(OsStr::new(name)).filter(|theirs| !theirs.is_empty());
         let mut list = Vec::from_iter(theirs);

@@ -37,6 +37,7 @@ pub enum Place {
     OnceMarks,
     StandardUnits,
     Children,
+    ChildIds,
     UnlistedChildren,
     OwnThreads,
     Loads,

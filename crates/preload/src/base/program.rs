@@ -130,10 +130,16 @@ pub fn hide_from_children() {
         None => remove(PRELOAD_VARIABLE),
     }
     let wardens = [VARIABLE, COMMAND_VARIABLE, HIDES_VARIABLE, ADJOURNS_VARIABLE];
-    [THREADS_VARIABLE, GUARD_VARIABLE, LINE_VARIABLE, Policy::VARIABLE]
-        .into_iter()
-        .chain(wardens)
-        .for_each(remove);
+    [
+        THREADS_VARIABLE,
+        GUARD_VARIABLE,
+        LINE_VARIABLE,
+        Policy::VARIABLE,
+        lockclock_sys::stand_in::DOOR_VARIABLE,
+    ]
+    .into_iter()
+    .chain(wardens)
+    .for_each(remove);
 }
 
 /// For the first worker, just before the program runs: closes the standard input if the job's command had none.

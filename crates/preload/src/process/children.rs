@@ -4,8 +4,8 @@
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
 use super::child::{self, Birth, Change, Legacy};
-use super::fork_handlers;
 use super::inheritance::Inheritance;
+use super::{child_ids, fork_handlers};
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
@@ -132,6 +132,7 @@ fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Legacy), c_int> {
     let parent = out_of_the_way(to_parent);
     let (shared, inheritance) = (runtime::shared_ranges().collect(), Inheritance::prepare());
     FOR_CHILD.set(Some(Birth { parent, shared, frames, inheritance }));
+    child_ids::make_way();
     // SAFETY: the child has only this thread, as it would have had anyway.
     let child = unsafe { next!(fn fork() -> pid_t)() };
     let error = std::io::Error::last_os_error();
@@ -229,7 +230,7 @@ pub fn signal(call: SystemCall) -> Emulated {
     forward::make_in(parent, call).or(Some(Err(Errno::SRCH)))
 }
 
-/// Different machines may deal one id. A thread that has such a child itself means that.
+/// Two machines may have dealt one id, in spite of [`child_ids`]. A thread that has such a child itself means that.
 fn parent_of(child: pid_t) -> Option<WorkerId> {
     let (_, last) = latest(|&(started, _)| started == child)?;
     if own_entry::is_child(child) {
@@ -244,7 +245,7 @@ fn parent_of(child: pid_t) -> Option<WorkerId> {
     }
     if parents.len() > 1 {
         stop(format_args!(
-            "signalled process {child}, but children on two machines have that id; signal a child in the thread that has started it"
+            "named process {child}, but children on two machines have that id; signal and wait for a child in the thread that has started it"
         ));
     }
     parents.pop_first().or(Some(last))
@@ -267,8 +268,15 @@ pub fn wait(call: SystemCall) -> Emulated {
     }
     let mut tried = vec![me()];
     let mut result = call.make_staged();
+    let named = match call.arguments {
+        [child, ..] if call.number == libc::SYS_wait4 => Some(child as pid_t),
+        [kind, child, ..] => (kind as libc::idtype_t == libc::P_PID).then_some(child as pid_t),
+    };
+    let mut likeliest =
+        named.filter(|_| result == Err(Errno::CHILD)).and_then(parent_of).filter(|&it| it != me());
     while result == Err(Errno::CHILD)
-        && let Some((_, parent)) = latest(|(_, parent)| !tried.contains(parent))
+        && let Some(parent) =
+            likeliest.take().or_else(|| Some(latest(|(_, parent)| !tried.contains(parent))?.1))
     {
         tried.push(parent);
         result = forward::make_in(parent, call).unwrap_or(result);

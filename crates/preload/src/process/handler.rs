@@ -8,7 +8,7 @@
 //! What is done with each call is in [one table](system_calls).
 
 use super::checkpoint::rank;
-use super::{child, clones, inheritance, masks, services, stubs};
+use super::{child, child_ids, clones, inheritance, masks, services, stubs};
 use crate::atomics::{self, spinning};
 use crate::base::context::{in_program, is_child, is_deputy, is_rank};
 use crate::base::signal_set::Signals;
@@ -74,6 +74,7 @@ pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontex
         Some(result) => give(result, context),
         None => {
             let has_sequel = in_program() && inheritance::before_clone(call) || watched::concerns(call);
+            child_ids::before_clone(call);
             let find = if has_sequel { clones::find } else { stubs::find };
             context.uc_mcontext.gregs[REG_RIP as usize] = find(site as u64) as i64;
         }

@@ -8,12 +8,12 @@
 
 use crate::base::context::{MAIN, is_alone, me};
 use crate::base::system_call::{SystemCall, borrow};
+use crate::remote;
 use crate::remote::descriptors::{self, is_channel, own_numbers};
 use crate::remote::handover::{Name, Parcel, Parcels, lift};
-use crate::remote::opened::{Opened, Reopened};
-use crate::remote::{self, parked};
+use crate::restart::watched;
+use crate::services::output;
 use crate::services::output::stand_ins::{self, Role};
-use crate::services::output::{self, reopened};
 use libc::{STDERR_FILENO, STDIN_FILENO, c_int};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -23,7 +23,6 @@ use rustix::io::{Errno, FdFlags, fcntl_getfd};
 use serde::{Deserialize, Serialize};
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd};
 use std::ptr::null_mut;
-use std::sync::Arc;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -39,8 +38,6 @@ enum Bequest {
     /// The job's output or error, of which every worker has its own descriptor.
     Stream(c_int),
     Null,
-    /// A file on which the program uses record locks. No stand-in could show that the child has tried for one.
-    Locked,
     StandIn(Role),
 }
 
@@ -50,12 +47,13 @@ pub struct Inheritance {
     parcels: Option<(Parcels, Name)>,
     /// Descriptors of this process, and the numbers that each is to have.
     copies: Vec<(Bequest, OwnedFd, Vec<c_int>)>,
-    lent: Vec<(Arc<Reopened>, c_int)>,
+    /// If it has a stand-in for something that can be locked.
+    guard: Option<watched::Guard>,
     closed: Vec<c_int>,
 }
 
-/// In their owner's process: each descriptor that outlasts an `exec`, with its device and inode.
-fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
+/// In their owner's process: each descriptor that outlasts an `exec`, with its device and inode, and whether it is a file or a directory.
+fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64), bool)> {
     let (parcel, streams) = (inbox.and_then(|inbox| Parcel::to(inbox).ok()), output::jobs_inodes());
     let describe = |number: c_int| {
         let file = borrow(number);
@@ -71,7 +69,6 @@ fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
             Some(stream) if kind.is_file() => Bequest::Stream(stream),
             _ if kind == FileType::CharacterDevice && status.st_rdev == DEV_NULL => Bequest::Null,
             _ if number == STDIN_FILENO => Bequest::StandIn(Role::Input),
-            _ if number > STDERR_FILENO && parked::has_only_record_locks(file) => Bequest::Locked,
             _ if number > STDERR_FILENO => Bequest::StandIn(Role::Others),
             // Both have one stand-in if they lead to one place, which keeps their order.
             _ if fstat(borrow(1)).is_ok_and(|it| it.st_ino == status.st_ino) => {
@@ -79,7 +76,7 @@ fn bequeath(inbox: Option<Name>) -> Vec<(c_int, Bequest, (u64, u64))> {
             }
             _ => Bequest::StandIn(Role::Output(1, status.st_ino)),
         };
-        Some((number, bequest, (status.st_dev, status.st_ino)))
+        Some((number, bequest, (status.st_dev, status.st_ino), kind.is_file() || kind.is_dir()))
     };
     own_numbers()
         .filter(|&number| number < FIRST_PRIVATE && descriptors::is_own(number))
@@ -127,17 +124,17 @@ impl Inheritance {
                 && fstat(borrow(stream)).ok().map(|it| it.st_ino)
                     != output::jobs_inodes()[stream as usize - 1]
         };
-        for (number, bequest, identity) in bequests {
-            let reopened = (bequest == Bequest::Locked)
-                .then(|| reopened::lend(remote::try_ask(owner, Opened::here, number)??))
-                .flatten();
+        for (number, bequest, identity, can_be_locked) in bequests {
             let bequest = match bequest {
-                Bequest::Locked if reopened.is_none() => Bequest::StandIn(Role::Others),
                 Bequest::Stream(stream) if is_replaced(stream) => Bequest::StandIn(Role::Others),
                 _ => bequest,
             };
             // Every worker has what the job's command was given on its machine.
             let is_here = || fstat(borrow(number)).is_ok_and(|it| (it.st_dev, it.st_ino) == identity);
+            // A thread that may have no parcels may have no local sockets at all.
+            if matches!(bequest, Bequest::StandIn(_)) && can_be_locked && name.is_some() && !is_here() {
+                self.guard.get_or_insert_with(watched::Guard::raise);
+            }
             if let Some((.., numbers)) = self.copies.iter_mut().find(|it| it.0 == bequest && !is_here()) {
                 numbers.push(number);
                 continue;
@@ -149,10 +146,6 @@ impl Inheritance {
                 _ if is_here() => continue,
                 Bequest::Null => {
                     lift(rustix::fs::open(c"/dev/null", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?)?
-                }
-                Bequest::Locked => {
-                    self.lent.extend(reopened.map(|file| (file, number)));
-                    continue;
                 }
                 Bequest::StandIn(role) => stand_ins::make(role)?,
             };
@@ -175,7 +168,6 @@ impl Inheritance {
         for (_, file, numbers) in &self.copies {
             numbers.iter().for_each(|&number| make(libc::SYS_dup2, [file.as_raw_fd(), number, 0]));
         }
-        self.lent.iter().for_each(|(file, number)| make(libc::SYS_dup2, [file.number(), *number, 0]));
         let parcels = std::iter::from_fn(|| self.parcels.as_ref()?.0.next());
         for (file, number) in parcels.flat_map(|parcel| std::iter::from_fn(|| parcel.take())) {
             let file = file.into_raw_fd();

@@ -3,6 +3,7 @@
 
 pub mod checkpoint;
 pub mod child;
+mod child_ids;
 pub mod children;
 mod clones;
 pub mod deputy;

@@ -67,6 +67,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         Launch::receive(&welcome.start)
     };
     check_files(&launch.files);
+    crate::restart::watched::start();
     hide_from_children();
     cores::undo_binding();
     size_pythons_teams();

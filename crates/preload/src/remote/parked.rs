@@ -73,11 +73,6 @@ pub fn keeps_only_own_lock(descriptor: &OwnedFd) -> bool {
     !Identity::of(descriptor.as_fd()).is_ok_and(may_be_locked) && keeps_lock(descriptor)
 }
 
-/// Whether this process has used record locks on a descriptor's file, and has no other lock through it.
-pub fn has_only_record_locks(descriptor: BorrowedFd) -> bool {
-    may_have_any() && Identity::of(descriptor).is_ok_and(may_be_locked) && !keeps_lock(&descriptor)
-}
-
 fn may_be_locked(file: Identity) -> bool {
     FILES.with(|files| files.iter().any(|(other, _)| *other == file))
 }
@@ -116,7 +111,7 @@ fn has_lock(descriptor: RawFd, kinds: &'static [&str]) -> Option<bool> {
 }
 
 /// Whether a `flock` or the like is held through it.
-pub fn keeps_lock(descriptor: &impl AsRawFd) -> bool {
+fn keeps_lock(descriptor: &impl AsRawFd) -> bool {
     has_lock(descriptor.as_raw_fd(), &["FLOCK", "OFDLCK"]) == Some(true)
 }
 

@@ -26,7 +26,7 @@ static MAINS_DEALER: OnceLock<Dealer> = OnceLock::new();
 /// What is above the real id, with the count of this process's moves when that was found.
 static PREFIX: ProcessWide<Option<(u32, pid_t)>> = ProcessWide::new(None);
 
-fn own_dealer() -> Dealer {
+pub fn own_dealer() -> Dealer {
     let look = || (caches::machine(), rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |it| it.st_ino));
     runtime::on_private_stack(move || runtime::privately(look))
 }

@@ -183,11 +183,13 @@ pub fn leave_to_answer(listener: BorrowedFd) {
     let mut command = own_command(ANSWER_COMMAND);
     command.stdout(Stdio::null()).stderr(Stdio::null());
     if let Err(error) = listener.try_clone_to_owned().and_then(|it| command.stdin(it).spawn()) {
-        say(format_args!("the program's children will not be able to open files any more: {error}"));
+        say(format_args!(
+            "the program's children will not be able to open or lock files, or to run programs, any more: {error}"
+        ));
     }
 }
 
-/// Lets every call proceed that comes to the listener which is descriptor 0. It outlives any signal that those children may.
+/// Lets every call proceed that comes to the listener which is descriptor 0, but a lock on a stand-in. It outlives any signal that those children may.
 pub fn answer() -> anyhow::Result<u8> {
     // SAFETY: all ones is a valid set, and nothing here uses the descriptors that the job's command was given.
     unsafe {
@@ -195,7 +197,9 @@ pub fn answer() -> anyhow::Result<u8> {
         libc::sigprocmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
         lockclock_sys::descriptor::passed_on().for_each(|it| rustix::io::close(it.as_raw_fd()));
     }
-    lockclock_sys::watcher::Listener::new(io::stdin().as_fd().try_clone_to_owned()?).let_all_proceed();
+    let listener = lockclock_sys::watcher::Listener::new(io::stdin().as_fd().try_clone_to_owned()?);
+    listener
+        .answer_all(|call| lockclock_sys::stand_in::is_locked_by(call).then_some(rustix::io::Errno::NOLCK));
     Ok(0)
 }
 

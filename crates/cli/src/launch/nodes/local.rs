@@ -1,6 +1,7 @@
 //! Node processes on this machine.
 
 use super::Nodes;
+use super::guard::Guard;
 use super::leftovers::{self, Leftovers};
 use super::output::{self, Gatherer, Stream, Style, Tags};
 use super::pipes;
@@ -95,6 +96,8 @@ pub struct Local {
     spool: Option<Arc<Spool>>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
     restarts: bool,
+    /// Then the warden watches the program's children, and there is none.
+    guard: Option<Arc<Guard>>,
     spares_children: bool,
     audience: Arc<dyn Sink>,
 }
@@ -139,6 +142,7 @@ impl Local {
             output: None,
             spool: None,
             restarts,
+            guard: (!restarts).then(Guard::open).transpose()?,
             spares_children: false,
             audience: audience.clone(),
         };
@@ -149,6 +153,10 @@ impl Local {
             let (ours, theirs) = UnixStream::pair()?;
             let mut command = node_command(slot, theirs, program)?;
             command.env_clear().envs(environment.iter().cloned());
+            if let Some(guard) = &local.guard {
+                command.env(lockclock_sys::stand_in::DOOR_VARIABLE, &guard.name);
+                guard.add_node(ours.try_clone()?);
+            }
             command
                 .stdin(input.take().unwrap_or(Stdio::null()))
                 .stdout(out.try_clone()?)
@@ -372,6 +380,7 @@ impl Drop for Local {
     /// Kills whatever is left and not spared, and waits until the last output has been shown.
     fn drop(&mut self) {
         self.output = None;
+        self.guard.iter().for_each(|guard| guard.close());
         if self.spares_children {
             // A node's workers die with it. One that has been reaped is no child any more.
             for node in children().into_iter().filter(|child| self.pids.contains(child)) {
@@ -379,6 +388,7 @@ impl Drop for Local {
             }
             self.await_readers();
             let sockets = self.await_output();
+            self.guard.iter().for_each(|guard| guard.hand_over());
             self.audience.take_over(Leftovers { sockets, strangers: self.strangers.clone() });
         } else if self.restarts {
             end_descendants(&self.strangers);

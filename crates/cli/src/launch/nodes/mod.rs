@@ -1,12 +1,14 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
 pub mod console;
+mod guard;
 pub mod layout;
 pub mod leftovers;
 pub mod local;
 pub mod output;
 mod pieces;
 mod pipes;
+pub mod privileges;
 pub mod relay;
 pub mod rewrites;
 pub mod sink;

@@ -246,8 +246,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
             FromWorker::AskWatch(former) => {
-                let plan = watcher::plan(term, pid, former)?;
-                warden::send(socket, &encode(&ToWorker::Watch(plan))).map_err(|_| Over)?
+                let (plain, guarded) = watcher::plans(term, pid, former)?;
+                warden::send(socket, &encode(&ToWorker::Watch { plain, guarded })).map_err(|_| Over)?
             }
             FromWorker::Reaped => watcher::note_ends(term).and_then(|()| grant())?,
             FromWorker::Spawning(thread) => {

@@ -16,7 +16,6 @@ pub mod by_name;
 mod held;
 pub mod parked;
 pub mod real_file;
-pub mod reopened;
 mod reserved;
 pub mod stand_ins;
 

@@ -2,9 +2,9 @@
 //!
 //! Each is an empty file in memory, which shows how it has been used. What is written in the place of the redirected output is
 //! carried to `main`, when the child is waited for and whenever its thread synchronises, and from time to time once that has ended. Any other
-//! use stops the job then.
+//! use stops the job then, and a lock [at once](lockclock_sys::stand_in).
 
-use super::{inodes, print, reopened};
+use super::{inodes, print};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::stop;
 use crate::base::system_call::SystemCall;
@@ -62,7 +62,7 @@ pub fn make(role: Role) -> Result<OwnedFd, Errno> {
     {
         return Ok(childs);
     }
-    let file = lift(memfd_create(c"stand-in", MemfdFlags::CLOEXEC)?)?;
+    let file = lift(memfd_create(lockclock_sys::stand_in::NAME, MemfdFlags::CLOEXEC)?)?;
     futimens(&file, &Timestamps { last_access: Default::default(), last_modification: Default::default() })?;
     let mut stand_in = StandIn { role, file, carried: 0, childs: None };
     let childs = stand_in.lend()?;
@@ -98,7 +98,7 @@ impl StandIn {
         }
     }
 
-    /// A try would itself make a child's fail.
+    /// For a child that could not be watched. A try would itself make a child's fail.
     fn has_flock(&self) -> bool {
         let about = |it: &OwnedFd| std::fs::read_to_string(format!("/proc/self/fdinfo/{}", it.as_raw_fd()));
         self.childs.iter().flat_map(about).any(|it| it.contains("FLOCK"))
@@ -126,9 +126,6 @@ impl StandIn {
 
 /// The next use of any of this process's. It forgets those that no child has any more.
 fn next_use((): ()) -> Option<(Role, ByteBuf)> {
-    if reopened::are_misused() {
-        return Some((Role::Others, ByteBuf::new()));
-    }
     STAND_INS.with(|all| {
         let mut found = None;
         all.retain_mut(|stand_in| {
@@ -155,7 +152,7 @@ fn next_use((): ()) -> Option<(Role, ByteBuf)> {
 
 /// Acts on what the children of a worker have done with their stand-ins.
 pub fn attend_to(parent: WorkerId) {
-    if parent == me() && !HAS_ANY.get() && !reopened::are_any() {
+    if parent == me() && !HAS_ANY.get() {
         return;
     }
     let next = move || runtime::on_private_stack(move || remote::try_ask(parent, next_use, ()).flatten());

@@ -1,4 +1,5 @@
-//! The watching of the program's children, under `--rerun-children` and once the program has lost its process id.
+//! The watching of the program's children, under `--rerun-children`, once the program has lost its process id, and if one has a
+//! [`stand_in`] for a file.
 //!
 //! Why it is safe. A child hands its warden a [`Listener`] before it runs anything of the program's, and all its descendants have
 //! that filter. A call that changes a name waits until every member has the record, and the warden its lease. What is read is
@@ -7,7 +8,6 @@
 mod calls;
 mod former_id;
 mod given;
-mod privileges;
 
 use super::files::{Recorder, resolve, sight};
 use super::logging::record;
@@ -16,6 +16,7 @@ use super::run::Family;
 use super::state::{Term, Warden};
 use super::{extended, offsets};
 use crate::launch::nodes::leftovers::leave_to_answer;
+use crate::launch::nodes::privileges;
 use crate::threads;
 use calls::Use;
 use former_id::FormerId;
@@ -24,6 +25,7 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{ChildsDeed, Driver, Over, Record};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
+use lockclock_sys::stand_in;
 use lockclock_sys::warden::{Change, Name};
 use lockclock_sys::watcher::{Arrival, Call, Listener, News, Plan};
 use rustix::io::Errno;
@@ -60,15 +62,18 @@ fn mains_process(term: &Term) -> Result<Option<u32>, Over> {
     })
 }
 
-/// For the next child of this `parent`, to whom the program may be known by a `former` id. None if that need not be watched.
-pub fn plan(term: &Term, parent: u32, former: Option<u32>) -> Result<Option<Plan>, Over> {
+/// For the next child of this `parent`, to whom the program may be known by a `former` id. The first is none if that need not be watched. The
+/// second is for one that is given a stand-in.
+pub fn plans(term: &Term, parent: u32, former: Option<u32>) -> Result<(Option<Plan>, Plan), Over> {
     let former = if former.is_none() || former == mains_process(term)? { None } else { former };
     let mut rules = Vec::from_iter(former.map(FormerId).into_iter().flat_map(FormerId::rules));
     if reruns_children(term) {
         rules.extend(calls::rules_for_files(&Vec::from_iter(given::all().iter().map(|it| it.number))));
     }
     let door = term.with(|state| state.run.workers.childrens_door.clone())?;
-    Ok((!rules.is_empty()).then(|| Plan::new(door, [parent, former.unwrap_or(0)], rules)))
+    let plan = |rules| Plan::new(door.clone(), [parent, former.unwrap_or(0)], rules);
+    let guarded = plan(Vec::from_iter(rules.iter().copied().chain(stand_in::rules())));
+    Ok(((!rules.is_empty()).then(|| plan(rules)), guarded))
 }
 
 /// Watches each child that comes to this door, until it is shut.
@@ -124,7 +129,8 @@ pub fn note_ends(term: &Term) -> Result<(), Over> {
 pub fn hand_over(warden: &Warden) {
     for family in warden.with(|state| state.families.clone()) {
         let held = family.held.lock().expect("a panic aborts").take();
-        held.iter().flatten().for_each(|call| family.listener.answer(call, None));
+        let outcome = |call| stand_in::is_locked_by(call).then_some(Err(Errno::NOLCK));
+        held.iter().flatten().for_each(|call| family.listener.answer(call, outcome(call)));
         leave_to_answer(family.listener.as_fd());
     }
 }
@@ -158,6 +164,9 @@ impl Watcher<'_> {
 
     /// Gives the call's outcome, unless the kernel is to make it.
     fn consider(&self, call: &Call, listener: &Listener) -> Result<Option<Result<i64, Errno>>, Over> {
+        if stand_in::is_locked_by(call) {
+            return Err(self.term.stop(stand_in::REFUSAL.into()));
+        }
         let names = match calls::names(call) {
             Ok(names) if !calls::is_blinding(call) => names,
             Err(Errno::FAULT) => return Ok(None),
@@ -188,11 +197,7 @@ impl Watcher<'_> {
 
     fn before_running(&self, thread: u32, name: &Name) -> Result<(), Over> {
         if privileges::would_be_denied(&sight::as_seen_by(thread, name), thread, self.parent) {
-            return Err(self.term.stop(format!(
-                "a child is about to run {}, which needs privileges that Linux denies to a child that is watched, as under \
-                 --rerun-children; run it before or after the job",
-                name.path.display()
-            )));
+            return Err(self.term.stop(privileges::refusal(name.path.as_ref())));
         }
         if thread == self.child { self.look_at_descriptors(thread) } else { Ok(()) }
     }

@@ -21,3 +21,12 @@ pub fn would_be_denied(program: &Path, thread: u32, parent: u32) -> bool {
         && may_gain(parent)
         && !may_gain(thread)
 }
+
+/// Why the job stops for that.
+pub fn refusal(program: &Path) -> String {
+    format!(
+        "a child is about to run {}, which needs privileges that Linux denies to a child that is watched, as under --rerun-children, or \
+         while another thread has a file open on another machine without O_CLOEXEC; run it before or after the job",
+        program.display()
+    )
+}
