@@ -72,7 +72,7 @@ QUEUED = --cargo-profile sim $(TEST_BUILD) --lib --bins --tests $(ONLY)
 
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs quick test-binaries
-	$(CARGO) test --quiet --doc --profile sim $(TEST_BUILD) $(ONLY)
+	$(if $(ONLY),,$(CARGO) test --quiet --doc --profile sim $(TEST_BUILD))
 	$(QUEUE) short $(QUEUED)
 	@tests/scripts/needs.sh
 
