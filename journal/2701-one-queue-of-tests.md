@@ -27,3 +27,5 @@ The first run of the queue died at test 2,072 of 3,569, when other builds filled
 | the same under `auto` | 115; 118; 121; 121; 124 | 106; 106; 109; 110; 114 |
 | 4 nodes and 8 workers, `auto` | 49.8; 50.7; 50.7; 51.1; 51.8 | 43.4; 45.3; 45.3; 45.4; 46.8 |
 
+Thin makes a tenth fewer sections. The new code is not the cause: with both commits thin, the medians under `auto` were 105,200 and 108,600 on 8 nodes, and 47,300 and 47,400 on 4.
+So releases and `make install` keep fat LTO, and miss the aim of five minutes on four cores. Thin with one unit was not tried.

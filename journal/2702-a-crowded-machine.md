@@ -14,7 +14,7 @@ A node counted cores as if its job were alone, and spun on them. Eight heavy tes
 
 ## What it gains
 
-Six jobs of `records` at once on 32 cores, each of 4 nodes and 8 workers under `auto`, in five alternate runs. The new build also had thin LTO, which [may cost a tenth](2701-one-queue-of-tests.md#thin-lto).
+Six jobs of `records` at once on 32 cores, each of 4 nodes and 8 workers under `auto`, in five alternate runs. The new build also had thin LTO, which [costs a tenth](2701-one-queue-of-tests.md#thin-lto).
 
 | Sections a second | Before | After |
 |---|---|---|
