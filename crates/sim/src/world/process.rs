@@ -67,7 +67,7 @@ pub enum State {
     Watching(Step, u32),
     /// It is a store over bytes that are held back, and needs their page.
     Borrowing(Step, u32),
-    /// That store has been made to this page, and goes to the node.
+    /// That store or a later access has been made to this page, and unlocked writes go to the node.
     Overwriting(Page),
     /// It has ended, perhaps while it waited for these pages.
     Gone(Vec<Page>),
@@ -388,7 +388,10 @@ impl World {
                 self.give_up_race(id, access, faults)
             }
             State::Borrowing(access, faults) => self.overwrite(id, access, faults),
-            State::Overwriting(_) => self.agenda.after(Duration::ZERO, Event::Resume(id)),
+            State::Overwriting(_) => {
+                assert!(outcome.is_ok(), "a watched access of {id:?} ended with {outcome:?}");
+                self.agenda.after(Duration::ZERO, Event::Resume(id));
+            }
             State::Faulting(access, faults) | State::Watching(access, faults) => {
                 assert!(outcome.is_ok(), "a fault of {id:?} ended with {outcome:?}");
                 self.access(id, access, faults);
@@ -520,7 +523,13 @@ impl World {
             _ => {}
         }
         process.worker.begin(Call::Watched, &mut process.memory);
-        process.worker.poll_outcome().expect("it needs no answer").expect("it is never refused");
+        // A worker that has overwritten held-back bytes now takes all its unlocked writes to the image, and may lack their pages.
+        let Some(outcome) = process.worker.poll_outcome() else {
+            drop(oracle);
+            process.state = State::Overwriting(at.page());
+            return self.follow_up(id);
+        };
+        outcome.expect("it is never refused");
         self.agenda.after(Duration::ZERO, Event::Resume(id));
     }
 }

@@ -1,11 +1,12 @@
 //! Bugs that random seeds found. A seed's meaning changes with the protocol, so each is kept as a story.
 
+use crate::overwrites::{HOLDER, STORER, handed_over};
 use crate::story::{Story, TIMEOUT, after, barrier_of, read, write};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::job::Consistency;
 use lockclock_protocol::{Epoch, WorkerId};
-use lockclock_sim::program::Thread;
+use lockclock_sim::program::{Patience, Thread};
 use std::time::Duration;
 
 /// Every moment at which a message can arrive in the first `hops` of a still network.
@@ -129,4 +130,27 @@ fn a_handlers_store_just_before_a_section_does_not_overwrite_it() {
     story.world.mend();
     story.finishes(section);
     assert_eq!(story.reads(0, lock, tally), 10);
+}
+
+/// A worker that has overwritten held-back bytes ends each watched access by taking all its unlocked writes to the image.
+#[test]
+fn a_watched_load_waits_for_the_page_of_a_store_whose_copy_was_taken_back() {
+    let (mut story, lock, item) = handed_over(false);
+    let other = story.page_at(&[0, 4]);
+    let own_lock = story.lock_at(&[0, 4], other);
+    story.sets(STORER, item, 3);
+    (1..=8).for_each(|value| story.writes(STORER, own_lock, other, value));
+    story.sets(STORER, other, 9);
+    story.does(0, async move |t| {
+        t.set(after(other, 64), 1).await;
+        t.just(Call::Publish).await;
+    });
+    story.does(STORER, async |t| t.call(Call::Alive(WorkerId(0)), Patience::Endless).await).unwrap();
+
+    let began = story.world.now();
+    assert_eq!(story.gets(STORER, after(item, 64)), 0);
+    assert!(story.world.now() > began, "it had nothing to fetch");
+    story.does(HOLDER, async move |t| t.unlock(lock).await);
+    story.meet(&[0, HOLDER, STORER]);
+    assert_eq!([item, other, after(other, 64)].map(|at| story.gets(0, at)), [3, 9, 1]);
 }

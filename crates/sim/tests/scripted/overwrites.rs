@@ -6,11 +6,11 @@ use lockclock_memory::Address;
 use lockclock_protocol::call::Question;
 use lockclock_protocol::{LockId, WorkerId};
 
-const HOLDER: u32 = 1;
-const STORER: u32 = 2;
+pub const HOLDER: u32 = 1;
+pub const STORER: u32 = 2;
 
 /// The holder has stored 2 over a 1 in a section that is still open, and has then met the storer.
-fn handed_over(is_scratch: bool) -> (Story, LockId, Address) {
+pub fn handed_over(is_scratch: bool) -> (Story, LockId, Address) {
     let mut story = threads_program();
     story.does(0, async |t| t.ask(Question::HandlesDeaths).await).unwrap();
     story.does(0, async |t| create(&t, 2).await);
