@@ -119,6 +119,9 @@ fn the_reference_blas_is_trusted_without_an_option_however_it_is_linked() {
     sandbox.shell("ar rc libblas.a racing").finish().success();
     sandbox.compile_marked(RACING, &["-Wl,-u,librarys_scratch", "-lblas"]);
     assert_silent(&sandbox.run("run --nodes 4 -- ./racing archive"), "done");
+    sandbox.shell("strip -o stripped racing").finish().success();
+    assert_silent(&sandbox.run("run --nodes 4 -- ./stripped archive"), "done");
+    assert_stopped_for(&sandbox.run("run --nodes 4 -- ./stripped heap"), "the allocation");
     assert_silent(&with_library("blas").run("run --nodes 4 -- ./racing library"), "done");
 }
 

@@ -24,15 +24,18 @@ pub fn label(file: &Object) {
             Kind::File { path: file.name.to_string_lossy().into(), base: Address(file.base as u64) },
         );
         if let Class::Trusted(_) | Class::Vouched(_) = class_of(file) {
-            racing_globals(file).into_iter().flatten().for_each(|global| give(global, Kind::Trusted));
+            let racing = racing_globals(file).unwrap_or_else(|| vec![file.extent()]);
+            racing.into_iter().for_each(|globals| give(globals, Kind::Trusted));
         }
     })
 }
 
 /// Those that a trusted archive has brought into a file of the program's. Only its symbols tell them from the others.
+/// `None` if it is stripped or cannot be read, so that any of its globals may be one.
 fn racing_globals(file: &Object) -> Option<Vec<Range<usize>>> {
     let contents = ReadCache::new(std::fs::File::open(file.path()).ok()?);
     let parsed = object::File::parse(&contents).ok()?;
+    parsed.symbol_table()?;
     let data =
         parsed.symbols().chain(parsed.dynamic_symbols()).filter(|it| it.kind() == object::SymbolKind::Data);
     let racing =
