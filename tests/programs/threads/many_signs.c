@@ -24,7 +24,7 @@ static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
 static int is(const char *name) { return !strcmp(way, name); }
 
 /* Half are on one page, and the others all over. */
-static long place(long turn) { return turn % 2 ? turn : length / TURNS * turn; }
+static long place(long turn) { return turn % 2 || is("logger") ? turn : length / TURNS * turn; }
 
 static void take(long turn) {
     if (turn) printf("%ld %ld\n", turn - 1, place(turn - 1));
@@ -36,15 +36,18 @@ static void *work(void *number) {
     int log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0600);
     for (long trace = 0; trace < traces; trace++)
         if (write(log, "trace\n", 6) != 6) abort();
-    for (long next = 0; next < TURNS; next++) {
+    for (long next = 0; next < (is("logger") ? 2 * THREADS : TURNS); next++) {
         if (is("barrier")) pthread_barrier_wait(&barrier);
         if (next % THREADS != (long)number) continue;
+        while (is("logger") && atomic_load_explicit(&flag, memory_order_acquire) != next)
+            if ((long)number < THREADS - 1) sched_yield();
+            else if (write(log, "waiting\n", 8) != 8) abort();
         while (is("flag") && atomic_load_explicit(&flag, memory_order_acquire) != next) sched_yield();
         if (is("mutex")) pthread_mutex_lock(&mutex);
         while (is("mutex") && turn != next) pthread_cond_wait(&changed, &mutex);
         take(next);
         if (is("mutex")) turn++, pthread_cond_broadcast(&changed), pthread_mutex_unlock(&mutex);
-        if (is("flag")) atomic_store_explicit(&flag, next + 1, memory_order_release);
+        if (is("flag") || is("logger")) atomic_store_explicit(&flag, next + 1, memory_order_release);
     }
     return NULL;
 }

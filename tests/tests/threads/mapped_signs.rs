@@ -74,6 +74,14 @@ fn a_log_does_not_fetch_a_mapping_again_that_the_cache_has_no_room_for() {
     }
 }
 
+/// It asks the others what they have stored while that is still being published. One run in twenty meets that moment.
+#[test]
+fn with_a_cache_a_thread_that_keeps_logging_passes_over_no_store() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_plain("tests/programs/threads/many_signs.c", &[]);
+    (0..25).for_each(|_| assert_eq!(signs_taken(&sandbox, "--cache 16M", "logger 1 0"), "5\n"));
+}
+
 #[test]
 fn a_strict_jobs_buffered_lines_keep_their_order_and_follow_their_stores() {
     let sandbox = Sandbox::new();

@@ -98,6 +98,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     heap::malloc::start();
     stack::share_lenders(&launch.lenders);
     ACTIVE.set(true);
+    signs::start();
     lifecycle::run(launch)
 }
 

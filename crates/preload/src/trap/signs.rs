@@ -1,4 +1,4 @@
-//! Which calls are [signs](signs) to another program, or may bring one.
+//! Which calls are [signs] to another program, or may bring one.
 
 use crate::base::context::{Flag, in_program};
 use crate::base::system_call::{Emulated, SystemCall, borrow};

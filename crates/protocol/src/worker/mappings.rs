@@ -42,6 +42,8 @@ pub(super) struct Mappings {
     /// How often it has been asked what it has stored, and what that count was when it last tripped each block itself.
     askings: u64,
     stored: FxHashMap<Block, u64>,
+    /// Those whose stores no call has passed on yet. Whoever looks at one too early must be told of it again.
+    under_way: BTreeSet<Block>,
 }
 
 /// Says that the worker may find other bytes in a block, though nothing has been written to the image.
@@ -148,20 +150,43 @@ impl Mappings {
     pub fn trip_own(&mut self, block: Block, memory: &mut impl Memory) {
         if memory.image().armed().contains(&block) {
             memory.image().trip(block);
-            self.stored.extend((self.askings > 0).then_some((block, self.askings)));
+            self.note_stored(block);
         }
     }
 
-    /// The blocks that it has tripped so since an earlier asking, and the number of this one.
-    pub fn stored_since(&mut self, asking: u64) -> (Vec<Block>, u64) {
+    /// The blocks that it has tripped so since an earlier asking, and the number of this one. While it `is_passing_on`, that
+    /// takes in all whose stores are under way, since the asker may have seen those by now.
+    pub fn stored_since(&mut self, asking: u64, is_passing_on: bool) -> (Vec<Block>, u64) {
+        if is_passing_on {
+            self.date_stores();
+        }
         self.askings += 1;
         (self.stored.iter().filter(|it| *it.1 >= asking).map(|it| *it.0).collect(), self.askings)
+    }
+
+    fn note_stored(&mut self, block: Block) {
+        if self.askings > 0 {
+            self.stored.insert(block, self.askings);
+            self.under_way.insert(block);
+        }
+    }
+
+    fn date_stores(&mut self) {
+        self.stored.extend(self.under_way.iter().map(|&block| (block, self.askings)));
+    }
+
+    /// A call has ended, and may have passed stores on.
+    pub fn settle_stores(&mut self) {
+        self.date_stores();
+        self.under_way.retain(|block| self.unpublished.contains(block));
     }
 
     /// Trips the open blocks. Gives the open pages of those that were armed, and closes them, or they would be tripped for ever.
     pub fn trip_open(&mut self, among: Range<Block>, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
         if self.askings > 0 {
-            self.stored.extend(self.open_blocks.range(among.clone()).map(|&block| (block, self.askings)));
+            Vec::from_iter(self.open_blocks.range(among.clone()).copied())
+                .into_iter()
+                .for_each(|it| self.note_stored(it));
         }
         let tripped = self.open_blocks.range(among).filter(|&&block| memory.image().trip(block));
         let tripped = Vec::from_iter(tripped.map(|&block| (block, self.sets(block).open)));

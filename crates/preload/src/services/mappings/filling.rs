@@ -88,6 +88,7 @@ impl Claim {
             self.make_twin(file)?;
         }
         self.relist(|listed| listed.is_writable = true);
+        writers::have_stores_noted(self.range.clone());
         Ok(())
     }
 

@@ -194,6 +194,13 @@ fn may_have_stores() -> bool {
     apply() && mapped::are_any_copies()
 }
 
+/// To be called as a thread begins, for [the copies](super::writers::have_stores_noted) that there are already.
+pub fn start() {
+    if let Some(hull) = runtime::welcome().job.cache.and_then(|_| hull()) {
+        runtime::stored_since(u64::MAX, hull);
+    }
+}
+
 /// To be called before the program gives a sign. It may be in the middle of a function on a stream.
 pub fn before_giving() {
     if !may_have_stores() {

@@ -11,6 +11,8 @@ use crate::remote;
 use crate::remote::mapped;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -33,6 +35,16 @@ pub fn enrol() -> bool {
         stop(format_args!("is one of more than {MAX_WRITERS} threads that have written to files"));
     }
     is_new
+}
+
+/// With `--cache`, a sign asks the threads which blocks they have stored to. They must note that from their first store on.
+pub fn have_stores_noted(copy: Range<usize>) {
+    if runtime::welcome().job.cache.is_some() {
+        let others = if is_alone() { BTreeSet::new() } else { remote::others() };
+        for thread in others.into_iter().chain([me()]) {
+            remote::try_ask(thread, |copy| _ = runtime::stored_since(u64::MAX, copy), copy.clone());
+        }
+    }
 }
 
 /// To be called once a window is listed as followed, and before its file is read.
