@@ -153,6 +153,7 @@ cases! {
         handlers_may_touch_shared_memory on 2, 4;
         children_are_no_part_of_the_job on 2, 2;
         a_second_threads_handler_gets_the_stack_that_it_asks_for on 2, 2;
+        handlers_run_on_the_stacks_that_they_ask_for on 2, 2;
     }
     lives {
         exits_publish on 3, 6;

@@ -47,6 +47,16 @@ static void by_a_signal(void) {
     OK(rank ? sigwait(&user_signal, &number) : kill(processes[1], SIGWINCH));
 }
 
+static volatile sig_atomic_t is_told;
+
+static void note_signal(int number) { is_told = 1; }
+
+/* The reader makes no call that could bring news. */
+static void by_a_handler(void) {
+    if (rank) while (!is_told) {}
+    else OK(kill(processes[1], SIGRTMIN));
+}
+
 static void by_a_new_file(void) {
     if (rank) while (access("new", F_OK)) usleep(1000);
     else CHECK(fopen("new", "w"));
@@ -65,7 +75,7 @@ static void by_a_removal(void) {
 }
 
 static void *hand_over(void *unused) {
-    void (*ways[])(void) = {by_write, by_syscall, by_a_stream, by_a_hang_up, by_a_datagram, by_a_signal, by_a_new_file, by_its_length, by_a_removal};
+    void (*ways[])(void) = {by_write, by_syscall, by_a_stream, by_a_hang_up, by_a_datagram, by_a_signal, by_a_handler, by_a_new_file, by_its_length, by_a_removal};
     pthread_mutex_t *mutexes = region("mutexes", 2 * sizeof *mutexes);
     volatile long *words = region("words", 4 * PAGE), *locked = words + PAGE / 4;
     for (long way = 0; way < (long)(sizeof ways / sizeof *ways); way++) {
@@ -87,6 +97,7 @@ static void by_pipes_sockets_signals_and_files(void) {
     processes = region("processes", 2 * sizeof *processes);
     processes[rank] = getpid();
     sigaddset(&user_signal, SIGWINCH), OK(sigprocmask(SIG_BLOCK, &user_signal, NULL));
+    signal(SIGRTMIN, note_signal);
     mkfifo("pipe", 0600);
     CHECK((ends[0] = open("pipe", rank ? O_RDONLY : O_WRONLY)) >= 0);
     CHECK(stream = fdopen(ends[0], rank ? "r" : "w"));

@@ -1,5 +1,6 @@
 /* The program's own faults, signals and children, beside the runtime's. */
 #include "check.h"
+#include "../asked_stack.h"
 #include <setjmp.h>
 #include <signal.h>
 #include <sys/mman.h>
@@ -128,8 +129,6 @@ static void *raise_on_own_stack(void *unused) {
     for (int i = 0; i < 2; i++) {
         OK(raise(SIGUSR1));
         CHECK(stack < handlers_frame && handlers_frame < stack + BYTES);
-    }
-    for (int i = 0; i < 2; i++) {
         OK(raise(SIGUSR2));
         CHECK(handlers_frame < stack || stack + BYTES < handlers_frame);
     }
@@ -145,6 +144,32 @@ static void a_second_threads_handler_gets_the_stack_that_it_asks_for(void) {
     OK(pthread_join(thread, NULL));
     BARRIER();
     EQUAL(ticks_page[(rank + 1) % ranks], 4);
+}
+
+static sem_t *posted;
+static int uses;
+
+/* Each use is a fault and a publication. */
+static void use_memory_in_handler(void) {
+    ticks_page[uses++ * PAGE + rank] = 1;
+    OK(sem_post(posted));
+}
+
+static void handlers_run_on_the_stacks_that_they_ask_for(void) {
+    pthread_t thread;
+    ticks_page = pages();
+    posted = region("posted", sizeof *posted);
+    if (rank == 0) OK(sem_init(posted, 1, 0));
+    BARRIER();
+    choose_handlers();
+    take_signals(NULL);
+    if (size) take_signals(NULL);
+    else OK(pthread_create(&thread, NULL, take_signals, NULL)), OK(pthread_join(thread, NULL));
+    BARRIER();
+    for (int use = 0; use < 2 * USES; use++) {
+        EQUAL(ticks_page[use * PAGE + (rank + 1) % ranks], 1);
+        OK(sem_trywait(posted));
+    }
 }
 
 static int status_of_child(int way) {
@@ -168,4 +193,5 @@ static void children_are_no_part_of_the_job(void) {
 
 MAIN(CASE(crash), CASE(own_handlers_get_only_real_faults), CASE(may_all_be_blocked),
      CASE(handlers_may_touch_shared_memory), CASE(children_are_no_part_of_the_job),
-     CASE(a_second_threads_handler_gets_the_stack_that_it_asks_for))
+     CASE(a_second_threads_handler_gets_the_stack_that_it_asks_for),
+     CASE(handlers_run_on_the_stacks_that_they_ask_for))

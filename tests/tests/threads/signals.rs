@@ -264,3 +264,11 @@ fn a_signal_from_within_a_section_that_may_be_discarded_wakes_main() {
         .run("--on-failure continue --failure-timeout 60s", "section")
         .success();
 }
+
+#[test]
+fn handlers_run_on_the_stacks_that_they_ask_for() {
+    let program = Program::with_flags("asked_stack.c", &["-D_FORTIFY_SOURCE=2"]);
+    for options in ["", "--strict", "--consistency entry", "--on-failure continue", "--on-failure restart"] {
+        program.compare(options, "").success();
+    }
+}

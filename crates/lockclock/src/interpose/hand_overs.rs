@@ -113,6 +113,7 @@ pub fn with_stand_ins(mut stand_ins: StandIns) -> StandIns {
         }
     }
     wrap_streams();
+    runtime::signals::on_message(hear);
     stand_ins
 }
 

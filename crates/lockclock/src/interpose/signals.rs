@@ -3,9 +3,9 @@
 use super::{Stage, Use, fail};
 use crate::next;
 use crate::runtime::mask::{FAULTS, SIGNALS, real_sigmask};
-use crate::runtime::signals::{PROGRAMS_STACK, change_action, note_step, replace_cramped_stack};
-use crate::runtime::{inside, keeps_faults};
-use libc::{c_int, sighandler_t, sigset_t, stack_t};
+use crate::runtime::signals::{change_action, note_step, replace_programs_stack};
+use crate::runtime::{asked_stack, inside, keeps_faults};
+use libc::{c_int, c_void, sighandler_t, sigset_t, stack_t};
 use lockclock_sys::signal_board::Step;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -148,17 +148,30 @@ unsafe extern "C" fn sigprocmask(how: c_int, new: *const sigset_t, old: *mut sig
 unsafe extern "C" fn sigaltstack(new: *const stack_t, old: *mut stack_t) -> c_int {
     // SAFETY: the caller owes libc pointers that are null or good.
     unsafe {
-        let Some(before) = PROGRAMS_STACK.get() else {
+        if !asked_stack::is_replaced() {
             let result = next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)(new, old);
             if result == 0 && !new.is_null() {
-                replace_cramped_stack();
+                replace_programs_stack();
             }
             return result;
-        };
-        PROGRAMS_STACK.set(Some(new.as_ref().copied().unwrap_or(before)));
-        if let Some(old) = old.as_mut() {
-            *old = before;
+        }
+        match asked_stack::exchange(new.as_ref().copied()) {
+            Ok(before) => old.as_mut().into_iter().for_each(|old| *old = before),
+            Err(error) => return fail(error),
         }
     }
     0
+}
+
+/// What `_FORTIFY_SOURCE` makes of a `longjmp`. libc's allows one to a lower address only from the stack that the kernel has for signals.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __longjmp_chk(place: *mut c_void, value: c_int) {
+    // SAFETY: they ask the same of their caller. A jump passes over this frame, which has nothing to drop.
+    unsafe {
+        if asked_stack::is_on_programs_stack() {
+            next!(fn siglongjmp(*mut c_void, c_int))(place, value)
+        } else {
+            next!(fn __longjmp_chk(*mut c_void, c_int))(place, value)
+        }
+    }
 }

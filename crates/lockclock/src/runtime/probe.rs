@@ -16,6 +16,15 @@ pub(super) fn by_page(address: usize, length: usize) -> impl Iterator<Item = (us
 
 /// Whether the page of an address is private, and can be read.
 pub(super) fn is_readable(address: usize) -> bool {
+    !is_shared(address) && can_kernel_read(address)
+}
+
+/// Whether a variable of the program's can be read without a fault. That holds for as long as the caller stays inside the runtime.
+pub fn is_at_hand(address: usize) -> bool {
+    !is_shared(address) || can_kernel_read(address)
+}
+
+fn can_kernel_read(address: usize) -> bool {
     let result: isize;
     // SAFETY: the kernel reads a mask there, and then finds that it cannot tell what to do with it. This does without libc,
     // whose system calls a threads program traps.
@@ -31,7 +40,7 @@ pub(super) fn is_readable(address: usize) -> bool {
             lateout("r11") _,
         );
     }
-    result == -(libc::EINVAL as isize) && !is_shared(address)
+    result == -(libc::EINVAL as isize)
 }
 
 /// Copies an operand. One that could be an atomic variable is moved at one stroke.

@@ -1,9 +1,11 @@
 //! The program's signals, beside the runtime's.
 //!
 //! The kernel always sends `SIGSEGV` and `SIGBUS` to the runtime, which passes on the real ones; they are
-//! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
-//! and never while the thread is inside the runtime. The program sees the dispositions that it set.
+//! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack
+//! or [the one that they ask for](asked_stack), and never while the thread is inside the runtime.
+//! The program sees the dispositions that it set.
 
+use super::asked_stack::{self, is_on_handlers_stack, is_replaced};
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
 use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
@@ -38,8 +40,6 @@ const DEFAULT: sigaction = unsafe { zeroed() };
 static ACTIONS: ForkSafe<[sigaction; SIGNALS]> = ForkSafe::new([DEFAULT; SIGNALS]);
 /// Whether each of those is the default. A handler that another may interrupt must not hold their lock.
 static IS_DEFAULT: [AtomicBool; SIGNALS] = [const { AtomicBool::new(true) }; _];
-/// Whether each has asked for the alternate stack.
-static WANTS_ITS_STACK: [AtomicBool; SIGNALS] = [const { AtomicBool::new(false) }; _];
 /// What the kernel is to call for faults, whatever the program asks for.
 static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 /// Sees each SIGTERM that the program would handle, and tells whether it has taken it instead.
@@ -59,12 +59,10 @@ static HANDLED: AtomicU64 = AtomicU64::new(0);
 static FATAL_REQUEST: AtomicI32 = AtomicI32::new(0);
 static AROUND_ACTIONS: OnceLock<[fn(c_int); 2]> = OnceLock::new();
 static ON_CRASH: OnceLock<LastWords> = OnceLock::new();
+static ON_MESSAGE: OnceLock<fn()> = OnceLock::new();
 static ON_EXHAUSTION: OnceLock<fn()> = OnceLock::new();
 /// Whether the kernel's action for `SIGSYS` stays as it is, whatever the program asks for.
 static KEEPS_SIGSYS: AtomicBool = AtomicBool::new(false);
-
-/// A smaller alternate stack may not hold a few signals' frames, their handlers, and a fault of theirs.
-const ROOMY_BYTES: usize = 64 << 10;
 
 /// The signals, other than faults, that a thread brings on itself.
 const CRASHES: [c_int; 4] = [libc::SIGABRT, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
@@ -75,11 +73,7 @@ const TERMINATIONS: [c_int; 10] = {
 };
 
 thread_local! {
-    /// The alternate stack that the program believes this thread has, if it really has the runtime's.
-    pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
     static RELAYED: Cell<u64> = const { Cell::new(0) };
-    /// The bottom of the runtime's.
-    static OWN_STACK: Cell<usize> = const { Cell::new(0) };
     /// It stays set if a handler is left by `siglongjmp`.
     static IN_HANDLER: Cell<bool> = const { Cell::new(false) };
     static HAS_ENDED: Cell<bool> = const { Cell::new(false) };
@@ -102,8 +96,7 @@ fn give_stack() -> io::Result<Stack> {
     if unsafe { real_sigaltstack()(&ours, &mut programs) } != 0 {
         return Err(io::Error::last_os_error());
     }
-    PROGRAMS_STACK.set(Some(programs));
-    OWN_STACK.set(ours.ss_sp.addr());
+    asked_stack::note_replaced(programs, stack);
     Ok(stack)
 }
 
@@ -113,7 +106,7 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Sta
     let programs = context.uc_stack;
     let is_on_it = |pointer: usize| pointer.wrapping_sub(programs.ss_sp.addr()) < programs.ss_size;
     let interrupted = context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize;
-    if OWN_STACK.get() != 0
+    if is_replaced()
         || programs.ss_size >= Stack::BYTES
         || !is_on_it(stack::pointer())
         || is_on_it(interrupted)
@@ -125,8 +118,7 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Sta
     change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
     let stack =
         Stack::new().unwrap_or_else(|error| fatal(format_args!("cannot map a stack for faults: {error}")));
-    PROGRAMS_STACK.set(Some(programs));
-    OWN_STACK.set(stack.bottom().addr());
+    asked_stack::note_replaced(programs, stack);
     context.uc_stack = stack_t { ss_sp: stack.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
     // SAFETY: nothing else runs on the stack, which is mapped for good.
     let result = unsafe { stack.run(|| real_sigaltstack()(&context.uc_stack, std::ptr::null_mut())) };
@@ -137,9 +129,9 @@ pub(super) fn leave_programs_stack(context: &mut libc::ucontext_t) -> Option<Sta
     Some(stack)
 }
 
-/// To follow the program's `sigaltstack`: gives the thread one of the runtime's if that has no room. No handler could do so in
+/// To follow the program's `sigaltstack`: gives the thread one of the runtime's in its place. No handler could do so in
 /// time, since the kernel puts the frames of all pending signals there before it runs any.
-pub(crate) fn replace_cramped_stack() {
+pub(crate) fn replace_programs_stack() {
     let mut now = stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 0 };
     if !joined() || inside() || may_be_in_handler() || is_child_of_vfork() {
         return;
@@ -148,10 +140,7 @@ pub(crate) fn replace_cramped_stack() {
         // SAFETY: it only fills that.
         let is_set = unsafe { real_sigaltstack()(null(), &mut now) } == 0 && now.ss_flags == 0;
         // If no stack can be mapped, the thread keeps its own, and its first signal or fault tries again and reports that.
-        if is_set
-            && now.ss_size < ROOMY_BYTES
-            && let Ok(stack) = give_stack()
-        {
+        if is_set && let Ok(stack) = give_stack() {
             free_after_thread(stack);
         }
     });
@@ -205,7 +194,7 @@ pub fn keep_sigsys() -> io::Result<()> {
         let _actions = ACTIONS.lock();
         KEEPS_SIGSYS.store(true, Relaxed);
     });
-    if OWN_STACK.get() == 0 { adopt_thread() } else { Ok(()) }
+    if is_replaced() { Ok(()) } else { adopt_thread() }
 }
 
 /// Does with a `SIGSYS` that is no such trap what the program has asked for.
@@ -263,8 +252,6 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
             if let Some(new) = &new {
                 readiness::note_handler(signal, has_handler(new));
                 IS_DEFAULT[signal as usize].store(new.sa_sigaction == SIG_DFL, Relaxed);
-                let wants = has_handler(new) && new.sa_flags & libc::SA_ONSTACK != 0;
-                WANTS_ITS_STACK[signal as usize].store(wants, Relaxed);
             }
             Some(std::mem::replace(action, new.unwrap_or(*action)))
         })
@@ -422,23 +409,23 @@ fn deliver_on_own_stack(signal: c_int, info: *mut siginfo_t, context: *mut c_voi
     // Leaving a stack allocates. A signal that is deferred comes here again.
     let may_leave =
         || Heap::is_in_use() && joined() && !inside() && !holds_handlers() && !is_child_of_vfork();
-    // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
-    let is_roomy = unsafe { (*context.cast::<libc::ucontext_t>()).uc_stack.ss_size } >= ROOMY_BYTES;
-    let stays = is_roomy && WANTS_ITS_STACK[signal as usize].load(Relaxed);
-    if OWN_STACK.get() == 0 && !stays && may_leave() {
+    if !is_replaced() && may_leave() {
         let mask = change_mask(libc::SIG_BLOCK, []);
-        // SAFETY: likewise.
+        // SAFETY: the kernel passes it to a handler with `SA_SIGINFO`.
         if let Some(stack) = leave_programs_stack(unsafe { &mut *context.cast() }) {
-            // SAFETY: the stack is new, the set is whole, and nothing unwinds out of a handler.
-            return unsafe {
-                stack.run(|| {
-                    real_sigmask()(libc::SIG_SETMASK, &mask, std::ptr::null_mut());
-                    deliver(signal, info, context);
-                })
+            let work = || {
+                // SAFETY: the set is whole.
+                unsafe { real_sigmask()(libc::SIG_SETMASK, &mask, std::ptr::null_mut()) };
+                deliver(signal, info, context);
             };
+            // SAFETY: the stack is new, and the kernel has it.
+            return unsafe { asked_stack::move_to(stack, work) };
         }
     }
-    deliver(signal, info, context);
+    // SAFETY: likewise.
+    let interrupted =
+        unsafe { (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs[libc::REG_RSP as usize] };
+    asked_stack::left_at(interrupted as usize, || deliver(signal, info, context));
 }
 
 fn deliver(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
@@ -623,14 +610,38 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
     let handler = || unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
+    // SAFETY: the kernel passes it.
+    let handler =
+        || unsafe { asked_stack::run(action.sa_flags & libc::SA_ONSTACK != 0, context.cast(), handler) };
     let handler = || match is_crash {
         true => handler(),
         // SAFETY: the kernel passes it, and this signal is no fault's.
         false => unsafe { prologue::around(context.cast(), handler) },
     };
+    let handler = || {
+        // SAFETY: the kernel passes it.
+        if is_from_another_process(unsafe { &*info }) {
+            ON_MESSAGE.get().inspect(|hear| hear());
+        }
+        handler()
+    };
     // SAFETY: the kernel passes it.
     unsafe { overruns::watch(info, || run(&handler)) };
     true
+}
+
+/// Whether the signal tells of something that another process has done.
+fn is_from_another_process(info: &siginfo_t) -> bool {
+    let names_sender =
+        [libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL, libc::SI_MESGQ].contains(&info.si_code);
+    // SAFETY: such a signal has that field.
+    names_sender && unsafe { info.si_pid() } != rustix::process::getpid().as_raw_pid()
+        || [libc::SIGCHLD, libc::SIGIO, libc::SIGURG].contains(&info.si_signo)
+}
+
+/// Has `hear` run before the handler of each such signal.
+pub(crate) fn on_message(hear: fn()) {
+    ON_MESSAGE.get_or_init(|| hear);
 }
 
 fn run(handler: &dyn Fn()) {
@@ -654,7 +665,7 @@ pub fn may_be_in_handler() -> bool {
 /// For a trap, a fault or a tick that has interrupted the program's code, with this stack pointer. If that is not on the handlers'
 /// stack, the thread has left any handler by a jump. The runtime's own handlers run on that stack, and could not tell later.
 pub fn note_programs_stack(stack_pointer: usize) {
-    let has_left = IN_HANDLER.get() && OWN_STACK.get() != 0 && !is_on_handlers_stack(stack_pointer);
+    let has_left = IN_HANDLER.get() && is_replaced() && !is_on_handlers_stack(stack_pointer);
     if has_left && !pause::has_gone_deeper() && joined() && !is_child_of_vfork() {
         holding_handlers(|| {
             IN_HANDLER.set(false);
@@ -672,11 +683,6 @@ pub fn in_handler() -> bool {
 /// The same, for code of this thread's that had this stack pointer when it was trapped.
 pub fn is_in_handler(stack_pointer: usize) -> bool {
     IN_HANDLER.get() && is_on_handlers_stack(stack_pointer)
-}
-
-/// Whether this thread's handlers have their frames there.
-pub fn is_on_handlers_stack(pointer: usize) -> bool {
-    pointer.wrapping_sub(OWN_STACK.get()) < Stack::BYTES
 }
 
 /// The runtime allocates, and a handler may have interrupted any allocator but [`Heap`] halfway.

@@ -1,5 +1,6 @@
 //! What a process has once it is a worker, and the turns that its threads take with that.
 
+use super::asked_stack;
 use super::driver::Driver;
 use super::fatal::fatal;
 use super::inside::{INTERRUPT, privately};
@@ -11,6 +12,7 @@ use lockclock_sys::stack::{self, Stack};
 use rustix::process::getpid;
 use std::cell::Cell;
 use std::hint::black_box;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
@@ -100,15 +102,25 @@ pub(super) extern "C" fn disown() {
     space::clear();
 }
 
-/// Runs `work` on a stack that is not shared: the caller's own, if that will do.
+/// Runs `work` on a stack that is not shared, and has room: the caller's own, if that will do.
 pub fn on_private_stack<T>(work: impl FnOnce() -> T) -> T {
-    if !overlaps_shared(stack::pointer() - SHARED_FRAMES_REACH, SHARED_FRAMES_REACH) {
+    let spare = asked_stack::spare();
+    if spare.is_none() && !overlaps_shared(stack::pointer() - SHARED_FRAMES_REACH, SHARED_FRAMES_REACH) {
         return work();
+    }
+    on_other_stack(spare, work)
+}
+
+fn on_other_stack<T>(spare: Option<Range<usize>>, work: impl FnOnce() -> T) -> T {
+    // The two black boxes keep the compiler from using the closure and its result where they lie.
+    let work = || black_box(black_box(work)());
+    if let Some(spare) = spare {
+        // SAFETY: it has just been given.
+        return unsafe { asked_stack::run_on_spare(spare, work) };
     }
     // SAFETY: only the one user thread can have a shared stack, and it is on that stack, not on ours.
     // Panics abort wherever stacks are shared.
-    // The two black boxes keep the compiler from using the closure and its result where they lie.
-    unsafe { runtime().stack.run(|| black_box(black_box(work)())) }
+    unsafe { runtime().stack.run(work) }
 }
 
 pub(super) fn with_driver<T>(work: impl FnOnce(&mut Driver) -> T) -> T {

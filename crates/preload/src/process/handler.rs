@@ -27,6 +27,10 @@ use lockclock_sys::clock;
 use rustix::io::Errno;
 
 pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
+    runtime::left_at(context.uc_mcontext.gregs[libc::REG_RSP as usize] as usize, || serve(info, context));
+}
+
+fn serve(info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
         // A deputy's is an interrupt.
         if is_deputy() {
