@@ -20,6 +20,10 @@ The kernel has one alternate stack for a thread, and the runtime needs that for 
 - `on_private_stack` moves to the spare part, so a handler on 8 KB can post a semaphore, write, and touch shared memory. The test watches 64 KB below that stack.
 - The first try failed in every threads job. There the stack is shared memory, its first push faults with `rsp` at the very top, and a half-open range took that for a jump out of the handler.
 
+## What it costs
+
+In a threads program the program's stack is mostly shared memory, so in a strict job each such handler has stores to show. Three threads that took a mutex 12,000 times under a timer of 2 kHz needed 58, 61 and 73 s with `SA_ONSTACK`, and 17 and 18 s without, side by side on a loaded machine. The timer skipped most of its ticks then.
+
 ## Left
 
 A nested handler stays on the runtime's stack where its place on the program's cannot be told or has under 4 KB. The first needs a second signal in the few instructions before the runtime has noted an earlier one.

@@ -173,6 +173,14 @@ fn a_flag_that_unmarked_code_polls_hands_over_the_locale_and_the_time_zone() {
 }
 
 #[test]
+fn a_flag_that_unmarked_code_sets_hands_over_settings_and_unlocked_output() {
+    let program = Program::plain("flagged_variables.cpp", &[]);
+    for way in ["settings", "handler", "inline", "called", "unsynced"] {
+        program.compare("", way).success();
+    }
+}
+
+#[test]
 fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
     for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-Wl,-z,now"], &["-Wl,-z,norelro"]] {
         Program::with_flags("globals.c", flags).compare_under(&["auto"], "-o value");

@@ -15,7 +15,7 @@
 use super::driver::Driver;
 use super::inside::{IS_INTERRUPTIBLE, putting_off, serve_interrupts};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime, with_driver};
-use super::{alarm, exempt, interrupts, ordering, pause};
+use super::{alarm, exempt, interrupts, ordering, pause, signals};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Mark;
@@ -39,6 +39,7 @@ const MAX_RESTS_SKIPPED: u64 = 16;
 
 thread_local! {
     static IS_WAITING: Cell<bool> = const { Cell::new(false) };
+    static OWES_INTERRUPT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Has handlers run so from now on. The signal of interrupts is blocked during a trapped system call, and `unblock` must end that.
@@ -56,6 +57,11 @@ pub fn always_publish() {
 /// need have followed what that has published.
 pub fn expect_news() {
     IS_TOLD.store(true, Relaxed);
+}
+
+/// If the caller is in a handler, has an interrupt served as that returns. The last has left something to be done outside it.
+pub fn interrupt_afterwards() {
+    OWES_INTERRUPT.set(signals::in_handler());
 }
 
 /// Whether the calling handler can make a call without waiting for the one that it has interrupted.
@@ -117,6 +123,9 @@ pub(super) fn run(handler: &dyn Fn()) {
         IS_WAITING.set(was_waiting);
         // It may have forked.
         if joined() {
+            if OWES_INTERRUPT.take() {
+                interrupts::serve_soon();
+            }
             pass_on_soon(was_waiting);
             call.inspect(|&call| _ = on_private_stack(move || with_driver(|driver| driver.take_up(call))));
             if is_over_call {

@@ -41,6 +41,7 @@ const SHORTEST_TURN_NANOSECONDS: u64 = 1_000_000;
 const LONGEST_TURN_NANOSECONDS: u64 = 200_000_000;
 
 static BEFORE_SHOWING: OnceLock<fn(bool)> = OnceLock::new();
+static BEFORE_CEDING: OnceLock<fn()> = OnceLock::new();
 static WHILE_SHOWING: OnceLock<fn()> = OnceLock::new();
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
@@ -156,6 +157,9 @@ fn show_and_cede() {
             if BENEATH_HANDLER.get() > 0 && with_driver(|driver| driver.is_in_call() && has_stores(driver)) {
                 end_interrupted_call();
             }
+            if is_due() || with_driver(|it| !it.is_in_call() && it.worker().has_exclusive_pages()) {
+                BEFORE_CEDING.get().inspect(|send| withholding(send));
+            }
             if is_due() {
                 BEFORE_SHOWING.get().inspect(|send| withholding(|| send(may_be_anywhere)));
             }
@@ -185,6 +189,12 @@ pub fn await_showing() {
 /// anywhere in the program, and not at a call or a system call.
 pub fn before_showing(send: fn(bool)) {
     BEFORE_SHOWING.get_or_init(|| send);
+}
+
+/// The same for what the worker may have stored in its own bytes of shared pages. It may soon lack those, so `send` is run even if
+/// there is nothing to show.
+pub fn before_ceding(send: fn()) {
+    BEFORE_CEDING.get_or_init(|| send);
 }
 
 /// Has `send` pass on what nobody may get without the stores, nor miss with them. They are published by then, and not yet seen.

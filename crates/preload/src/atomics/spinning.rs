@@ -83,6 +83,7 @@ pub fn start() {
     // It would cut system calls short, and close the pages that they use.
     actions::hold_off(TICK, libc::SIGSYS);
     runtime::ordering::before_showing(output::before_showing);
+    runtime::ordering::before_ceding(settings::deposit_changes);
     runtime::ordering::while_showing(output::parked::post);
     runtime::handlers::begin(|| _ = Signals(0).with(TICK).change_mask(libc::SIG_UNBLOCK));
     runtime::interrupts::accept(|| {

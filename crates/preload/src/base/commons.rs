@@ -81,6 +81,7 @@ pub enum Place {
     AffinityFormat,
     Provisos,
     Stacks,
+    DepositedSettings,
 }
 
 impl Place {

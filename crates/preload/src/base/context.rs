@@ -52,6 +52,11 @@ impl<T: Default> Solo<T> {
     pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
         runtime::privately(|| work(self.0.borrow_mut().get_or_insert_default()))
     }
+
+    /// The same, unless the caller has interrupted such a use.
+    pub fn unless_in_use<R>(&self, work: impl FnOnce(&mut T) -> R) -> Option<R> {
+        runtime::privately(|| Some(work(self.0.try_borrow_mut().ok()?.get_or_insert_default())))
+    }
 }
 
 /// State that any thread of the process may use. Signal handlers wait for it too.

@@ -1,6 +1,6 @@
 //! C++'s standard streams, and its [hooks](HOOKS). They are a private library's globals, so each process has its own.
 
-use super::context::{Flag, ProcessWide};
+use super::context::{Flag, ProcessWide, is_alone};
 use super::image::{self, Object};
 use super::interposers::{interposers, routed};
 use super::layout;
@@ -86,6 +86,16 @@ struct Buffer {
     /// The start, the next place and the end for reading, and then for writing.
     areas: [usize; 6],
     locale: usize,
+}
+
+/// The beginning of a `std::filebuf`.
+#[repr(C)]
+struct FileBuffer {
+    base: Buffer,
+    _lock_file_mode_and_states: [usize; 11],
+    _start: usize,
+    /// In characters. With only one it is unbuffered.
+    size: usize,
 }
 
 fn own_output(index: usize) -> Option<*mut Buffer> {
@@ -213,6 +223,12 @@ pub fn is_there() -> bool {
     LIBRARY.get().is_some()
 }
 
+/// Whether it has, and has a page of this stream. That may lie in shared ones.
+pub fn is_at_hand(index: usize) -> bool {
+    let has_part = |ios: usize| [ios, ios + size_of::<Ios>() - 1].into_iter().any(runtime::is_at_hand);
+    LIBRARY.get().is_some_and(|library| has_part(library.streams[index].0))
+}
+
 /// The beginning of what a `std::locale` points to.
 #[repr(C)]
 struct Locale {
@@ -255,6 +271,7 @@ fn is_lasting(locale: usize) -> bool {
     // SAFETY: a stream or the library is using it.
     let users = || unsafe { (*(locale as *const Locale)).users };
     locales().is_some_and(|it| it.classic_locale == locale)
+        || stand_in_for_count(locale).is_some()
         || layout::is_heap(locale) && users() > FOR_GOOD / 2
 }
 
@@ -352,6 +369,19 @@ pub fn flush_own_buffers() {
     }
 }
 
+/// Has those buffers keep nothing from now on, if they are empty. What the program puts there is no call of ours, so in a strict job a
+/// flag could overtake it.
+pub fn unbuffer_own() {
+    for buffer in (0..CIN).filter_map(own_output) {
+        // SAFETY: it is such a buffer, and the program is not using it.
+        let FileBuffer { base, size, .. } = unsafe { &mut *buffer.cast() };
+        let [.., start, next, _] = base.areas;
+        if *size > 1 && next == start {
+            (*size, base.areas) = (1, [0; _]);
+        }
+    }
+}
+
 /// Flushes the streams as the library does when the last `ios_base::Init` is destroyed. That count is each process's
 /// own, so it never comes to that. A buffer that `is_gone` is left out.
 pub fn flush_at_exit(is_gone: impl Fn(usize) -> bool) {
@@ -404,6 +434,9 @@ interposers! {
         let was_synced = transmute::<usize, unsafe extern "C" fn(bool) -> bool>(library_function(&REAL))(is_synced);
         if let Some(library) = LIBRARY.get().filter(|_| was_synced && !is_synced) {
             OWN_BUFFERS.get_or_init(|| std::array::from_fn(|index| buffer_of(library, index)));
+            if runtime::ordering::has_begun() && !is_alone() {
+                unbuffer_own();
+            }
         }
         was_synced
     };

@@ -25,6 +25,7 @@ pub const AT_END: c_int = 0x10;
 pub const FAILED: c_int = 0x20;
 pub const HAS_PUSHBACK: c_int = 0x100;
 pub const LINE_BUFFERED: c_int = 0x200;
+const IS_PUTTING: c_int = 0x800;
 
 /// A `FILE`, as glibc's headers declare it.
 #[repr(C)]
@@ -34,7 +35,12 @@ pub struct Fields {
     pub end_of_unread: *const u8,
     _start_of_read: usize,
     start_of_unwritten: *const u8,
-    _pointers: [usize; 8],
+    next_unwritten: usize,
+    /// `putc_unlocked` stores to the buffer up to here, and calls `__overflow` beyond.
+    end_of_room: usize,
+    _start_of_buffer: usize,
+    end_of_buffer: usize,
+    _pointers: [usize; 4],
     /// The next in libc's list of all open streams.
     chain: *mut FILE,
     pub descriptor: c_int,
@@ -113,6 +119,18 @@ pub unsafe fn buffered<'a>(stream: *mut FILE) -> &'a [u8] {
             count @ 1.. if orientation < 0 => std::slice::from_raw_parts(start_of_unwritten, count),
             _ => &[],
         }
+    }
+}
+
+/// Says whether bytes can be put in a stream's buffer without a call. They never can if it is not fully buffered.
+///
+/// # Safety
+/// It must be an open stream, which libc is not using.
+pub unsafe fn set_room(stream: *mut FILE, has_room: bool) {
+    // SAFETY: the caller's promise.
+    let it = unsafe { fields(stream.addr()) };
+    if it.flags & (IS_PUTTING | LINE_BUFFERED | UNBUFFERED) == IS_PUTTING && it.orientation <= 0 {
+        it.end_of_room = if has_room { it.end_of_buffer } else { it.next_unwritten };
     }
 }
 

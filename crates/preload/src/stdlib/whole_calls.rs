@@ -60,6 +60,11 @@ pub fn on_own<R>(stream: *mut FILE, call: impl FnOnce() -> R) -> R {
     result
 }
 
+/// Whether any store may hand over what is printed to this stream.
+fn is_strict_output(stream: *mut FILE) -> bool {
+    lockclock::runtime::ordering::has_begun() && output::shared_index(stream).is_some()
+}
+
 /// Runs `work` with a string that the kernel can read.
 ///
 /// # Safety
@@ -80,6 +85,12 @@ interposers! {
         => with_private(text, |text| printing(stream, || real(text, stream)));
     fn [fputc, putc](byte: c_int, stream: Stream) -> c_int as real => printing(stream, || real(byte, stream));
     fn [putchar](byte: c_int) -> c_int as real => printing(stdout, || real(byte));
+    /// Elsewhere these are spared the cost, since a thread's buffer is emptied when it synchronises.
+    fn [fputc_unlocked, putc_unlocked](byte: c_int, stream: Stream) -> c_int as real where is_strict_output(stream)
+        => printing(stream, || real(byte, stream));
+    fn [putchar_unlocked](byte: c_int) -> c_int as real where is_strict_output(stdout) => printing(stdout, || real(byte));
+    fn [__overflow](stream: Stream, byte: c_int) -> c_int as real where is_strict_output(stream)
+        => printing(stream, || real(stream, byte));
     fn [vfprintf](stream: Stream, format: Text, values: Values) -> c_int as real
         => formatting(stream, format, values, || real(stream, format, values));
     fn [__vfprintf_chk](stream: Stream, level: c_int, format: Text, values: Values) -> c_int as real

@@ -39,6 +39,8 @@ pub(super) fn serve(address: usize) -> bool {
     };
     let is_ours = HAS_FILES.get() && FILES.with(open);
     if is_ours && signals::is_programs_thread() {
+        // A handler may have interrupted libc, so it cannot follow.
+        lockclock::runtime::handlers::interrupt_afterwards();
         settings::follow();
     }
     is_ours

@@ -5,7 +5,8 @@
 //! An unfinished line is held back too, unless the program is about to let another thread go on from it. Threads that take
 //! turns may well be printing one line together.
 //!
-//! In a program that polls, any plain store may let another thread go on. So there nothing stays in libc's buffer beyond its call.
+//! In a program that polls, any plain store may let another thread go on. So there nothing stays in libc's buffer beyond its call,
+//! and the buffer has no room between calls, so that `putc_unlocked` makes one too.
 //!
 //! What is held back is sent however the program ends. If it cannot be written, no call is there to fail, so the error
 //! is *owed*: it marks the stream, and the program's next `fflush` or `fclose` gives it. So does the next call that prints and has yet to return.
@@ -139,6 +140,7 @@ pub fn before(call: &Call) {
     if !runtime::in_handler() {
         stand_ins::attend_to(me());
         flush_streams();
+        leave_no_room();
         // Other threads may move the offset that libc remembers after a seek.
         // SAFETY: the standard streams last as long as the process.
         streams().files.iter().for_each(|&stream| unsafe { fields(stream).offset = UNKNOWN_OFFSET });
@@ -162,6 +164,19 @@ pub fn before(call: &Call) {
     for index in 0..2 {
         send_unasked(index, |line| line.owed_before(call, is_locked && index == 0));
     }
+}
+
+/// In a strict job, sees to it that nothing more is printed without a call. The program must not be using a stream.
+pub fn leave_no_room() {
+    if runtime::ordering::has_begun() {
+        iostreams::unbuffer_own();
+        (0..2).for_each(|index| set_room(index, false));
+    }
+}
+
+fn set_room(index: usize, has_room: bool) {
+    // SAFETY: the standard streams last as long as the process, and libc is not using this one.
+    unsafe { stream_fields::set_room(streams().files[index] as _, has_room) }
 }
 
 /// Notes whether any loaded file puts bytes into a stream's buffer without its lock.
@@ -309,7 +324,7 @@ pub fn has_lost(stream: *mut FILE) -> bool {
 }
 
 /// Which of the two a stream is, if other threads may be writing to theirs.
-fn shared_index(stream: *mut FILE) -> Option<usize> {
+pub fn shared_index(stream: *mut FILE) -> Option<usize> {
     if in_program() && !is_alone() { index_of_stream(stream) } else { None }
 }
 
@@ -317,6 +332,9 @@ fn shared_index(stream: *mut FILE) -> Option<usize> {
 pub fn keeping_whole<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
     let Some(index) = shared_index(stream) else { return work() };
     begin_call(index);
+    if runtime::ordering::has_begun() {
+        set_room(index, true);
+    }
     let result = work();
     end_call(index);
     result
@@ -387,6 +405,9 @@ pub fn end_call(index: usize) {
         } else if holds_unfinished {
             // A message is wanted at once, and only its unfinished line can wait.
             send_unasked(index, |line| line.whole_lines(line.len()));
+        }
+        if runtime::ordering::has_begun() {
+            set_room(index, false);
         }
     }
     CALLS[index].fetch_sub(1, Relaxed);

@@ -2,10 +2,13 @@
 //!
 //! A thread posts its changes before it synchronises, and follows those of others afterwards. That matters most to
 //! OpenMP, whose threads are created once, and then serve regions between which `main` does all sorts of things.
+//! In a strict job any store may be a flag, so changes are also [deposited](deposits) whenever stores are shown.
+
+mod deposits;
 
 use crate::base::commons::{Place, Record};
 use crate::base::complaints::{Manner, error_message_count};
-use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone};
+use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::interposers::interposers;
 use crate::base::iostreams::{self, Format};
@@ -17,16 +20,18 @@ use crate::base::stream_fields::{_IO_2_1_stdout_, ARE_REDIRECTED, buffering, std
 use crate::base::system_call::SystemCall;
 use crate::base::{asked_variables, registrations, stop};
 use crate::synchronisation::{PRESENT_CALL, pass_on_if_ordered};
+use deposits::Deposit;
 use libc::{FILE, c_char, c_int, c_long, c_uint};
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 use rustc_hash::FxBuildHasher;
 use rustix::fs::Mode;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString};
 use std::hash::BuildHasher;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, compiler_fence};
 
 /// More than there are kinds of setting.
 const KINDS: usize = 128;
@@ -83,14 +88,58 @@ pub struct Settings {
     posts: u64,
     /// The same for the [plain](Setting::is_plain) ones, if they take account of more.
     plain_posts: u64,
+    /// All deposits before this one are marked or posted.
+    marked: usize,
 }
 
 #[repr(C)]
 struct Board {
     posts: u64,
+    /// How many deposits have been posted.
+    deposits: usize,
+    /// For each kind, the [tag](tag_of) of the thread that has deposited its last post, or 0. That thread may have changed it again.
+    depositors: [u64; KINDS],
     /// For each kind, the number of its last post, and what that said.
     last_posts: [u64; KINDS],
     encoded: [[u8; SETTING_BYTES]; KINDS],
+}
+
+impl Board {
+    /// Posts a setting. A count has grown since it was `before`, and that is added to what others have posted.
+    fn post(&mut self, kind: usize, setting: &Setting, before: Option<&Setting>, depositor: u64) {
+        let before = before.filter(|_| self.last_posts[kind] > 0);
+        let sum = before
+            .and_then(|before| setting.added_to(before, &self.encoded[kind]))
+            .filter(|sum| sum != setting);
+        postcard::to_slice(sum.as_ref().unwrap_or(setting), &mut self.encoded[kind])
+            .expect("there is room for it");
+        self.posts += 1;
+        self.last_posts[kind] = self.posts;
+        self.depositors[kind] = if sum.is_some() { 0 } else { depositor };
+    }
+
+    fn post_deposits(&mut self) {
+        if deposits::are_any_from(self.deposits) {
+            let (all, next) = deposits::fetch_from(self.deposits);
+            let decode = |bytes: &Vec<u8>| postcard::from_bytes(bytes).expect("it was deposited");
+            for Deposit { author, kind, now, before } in all {
+                self.post(kind, &decode(&now), before.as_ref().map(decode).as_ref(), tag_of(author));
+            }
+            // Others glance at both counts, and stores may be shown at any fault.
+            compiler_fence(SeqCst);
+            self.deposits = next;
+        }
+    }
+}
+
+fn tag_of(worker: WorkerId) -> u64 {
+    u64::from(worker.0) + 1
+}
+
+/// The number of posts, or more if there are deposits still to be posted.
+fn latest_post() -> u64 {
+    let (posts, deposits) = BOARD.glance_at(|board| (board.posts, board.deposits));
+    if deposits::are_any_from(deposits) { u64::MAX } else { posts }
 }
 
 // SAFETY: zeroes mean that nothing has been posted.
@@ -195,6 +244,40 @@ impl Setting {
         if current == *self { None } else { Some(current) }
     }
 
+    /// The same for one that is only a variable, and so can be read anywhere. A page that this thread lacks has not been stored to.
+    fn changed_variable(&self) -> Option<Self> {
+        // SAFETY: only this thread changes these variables.
+        let current = unsafe {
+            match self {
+                &Self::Environment(known) => Self::Environment(at_hand((&raw const environ).cast(), known)),
+                &Self::Standard([input, output, errors]) => Self::Standard([
+                    at_hand((&raw const stdin).cast(), input),
+                    at_hand((&raw const stdout).cast(), output),
+                    at_hand((&raw const stderr).cast(), errors),
+                ]),
+                &Self::Options([index, complains, letter], argument) => Self::Options(
+                    [
+                        at_hand(&raw const optind, index),
+                        at_hand(&raw const opterr, complains),
+                        at_hand(&raw const optopt, letter),
+                    ],
+                    at_hand(&raw const optarg, argument),
+                ),
+                &Self::Errors(known) => Self::Errors(at_hand(&raw const error_message_count, known)),
+                &Self::Iostream(index, _) if iostreams::is_at_hand(index) => return self.successor(),
+                Self::Buffering(_)
+                | Self::Unsynced(_)
+                | Self::Hook(..)
+                | Self::GlobalLocale(_)
+                | Self::Complaints(_) => {
+                    return self.successor();
+                }
+                _ => return None,
+            }
+        };
+        if current == *self { None } else { Some(current) }
+    }
+
     /// For a count that has grown since it was `before`: the sum of that growth and of what another thread has `posted` meanwhile.
     fn added_to(&self, before: &Self, posted: &[u8]) -> Option<Self> {
         let (&Self::Errors(now), &Self::Errors(before)) = (self, before) else { return None };
@@ -259,6 +342,15 @@ impl Setting {
         }
         self.successor().unwrap_or(self)
     }
+}
+
+/// A variable's value, or the `known` one if to read it would fault.
+///
+/// # Safety
+/// No other thread may be changing it.
+unsafe fn at_hand<T>(variable: *const T, known: T) -> T {
+    // SAFETY: the caller's promise.
+    if runtime::is_at_hand(variable.addr()) { unsafe { variable.read() } } else { known }
 }
 
 /// `None` if it has been removed.
@@ -350,9 +442,10 @@ impl Settings {
         follow();
         KNOWN.with(|known| {
             let all = Setting::all();
-            let posts =
-                known.get_or_insert_with(|| Self { all: all.clone(), posts: 0, plain_posts: 0 }).posts;
-            Self { all, posts, plain_posts: 0 }
+            let posts = known
+                .get_or_insert_with(|| Self { all: all.clone(), posts: 0, plain_posts: 0, marked: 0 })
+                .posts;
+            Self { all, posts, plain_posts: 0, marked: BOARD.glance_at(|board| board.deposits) }
         })
     }
 
@@ -363,6 +456,10 @@ impl Settings {
             stop_if_astray();
         }
         KNOWN.with(|known| *known = Some(Self { all, ..*self }));
+        // A flag may have been set since, when no interrupt could tell this thread of that.
+        if runtime::ordering::has_begun() {
+            follow();
+        }
     }
 
     fn post_changes(&mut self) {
@@ -373,26 +470,41 @@ impl Settings {
             let Some(successor) = setting.successor() else { continue };
             let before = std::mem::replace(setting, successor);
             BOARD.announce(|board| {
+                board.post_deposits();
                 let is_behind = board.last_posts[kind] > self.posts;
-                let sum = is_behind.then(|| setting.added_to(&before, &board.encoded[kind])).flatten();
-                postcard::to_slice(sum.as_ref().unwrap_or(setting), &mut board.encoded[kind])
-                    .expect("there is room for it");
                 self.posts += u64::from(self.posts == board.posts);
-                board.posts += 1;
-                board.last_posts[kind] = board.posts;
+                board.post(kind, setting, is_behind.then_some(&before), 0);
             });
+        }
+    }
+
+    fn deposit_changes(&mut self) {
+        let encode = |setting: &Setting| postcard::to_allocvec(setting).expect("any can be encoded");
+        let change = |(kind, setting): (usize, &mut Setting)| {
+            let before = std::mem::replace(setting, setting.changed_variable()?);
+            let before = matches!(before, Setting::Errors(_)).then(|| encode(&before));
+            Some(Deposit { author: me(), kind, now: encode(setting), before })
+        };
+        let changes: Vec<_> = self.all.iter_mut().enumerate().filter_map(change).collect();
+        if !changes.is_empty()
+            && let Some(number) = deposits::make(changes)
+        {
+            deposits::mark(self.marked..=number);
+            self.marked = number + 1;
         }
     }
 
     fn follow(&mut self, only_plain: bool) {
         let news: Vec<(usize, Setting)> = BOARD.with(|board| {
+            board.post_deposits();
+            self.marked = self.marked.max(board.deposits);
             let plain_seen = std::mem::replace(&mut self.plain_posts, board.posts).max(self.posts);
             let other_seen =
                 if only_plain { u64::MAX } else { std::mem::replace(&mut self.posts, board.posts) };
             let seen = |kind: usize| if self.all[kind].is_plain() { plain_seen } else { other_seen };
             let decode = |kind: usize| postcard::from_bytes(&board.encoded[kind]).expect("it was posted");
             (0..self.all.len())
-                .filter(|&kind| board.last_posts[kind] > seen(kind))
+                .filter(|&kind| board.last_posts[kind] > seen(kind) && board.depositors[kind] != tag_of(me()))
                 .map(|kind| (kind, decode(kind)))
                 .collect()
         });
@@ -436,17 +548,38 @@ pub fn note_system_call(number: i64) {
 /// To be called before the program synchronises.
 pub fn post_changes() {
     if is_time() {
+        before_locking();
         KNOWN.with(|known| known.as_mut().map(Settings::post_changes));
+    }
+}
+
+/// To be called before a strict job's thread shows its stores or cedes its pages. It may be anywhere.
+pub fn deposit_changes() {
+    if IS_PROGRAMS.get() && !is_alone() && !IS_SUSPENDED.get() {
+        KNOWN.unless_in_use(|known| known.as_mut().map(Settings::deposit_changes));
+    }
+}
+
+/// To take the board's lock shows this thread's stores, at a moment when it cannot look for changes.
+fn before_locking() {
+    if runtime::ordering::is_on() {
+        runtime::ordering::withholding(deposit_changes);
+    }
+}
+
+/// Follows what has been posted, unless this thread has `seen` all of that.
+fn follow_news(only_plain: bool, seen: fn(&Settings) -> u64) {
+    let posts = latest_post();
+    if KNOWN.with(|known| known.as_ref().is_some_and(|known| seen(known) < posts)) {
+        before_locking();
+        KNOWN.with(|known| known.as_mut().map(|known| known.follow(only_plain)));
     }
 }
 
 /// To be called after it has synchronised.
 pub fn follow() {
     if is_time() && !IS_PUT_OFF.get() {
-        let posts = BOARD.glance_at(|board| board.posts);
-        KNOWN.with(|known| {
-            known.as_mut().filter(|known| known.posts < posts).map(|known| known.follow(false))
-        });
+        follow_news(false, |known| known.posts);
     }
 }
 
@@ -459,7 +592,7 @@ pub fn note_interrupt() {
 /// Whether [`follow`] has something to do, and no call is under way that would end with that.
 pub fn has_news() -> bool {
     let is_behind = || {
-        let posts = BOARD.glance_at(|board| board.posts);
+        let posts = latest_post();
         KNOWN.with(|known| known.as_ref().is_some_and(|known| known.posts < posts))
     };
     in_program() && !is_alone() && PRESENT_CALL.load(Relaxed) == 0 && is_behind()
@@ -484,9 +617,7 @@ pub fn follow_after_load() {
 pub fn follow_after_interrupt() {
     if MAY_BE_BEHIND.get() && is_time() && !IS_PUT_OFF.get() {
         MAY_BE_BEHIND.set(false);
-        let posts = BOARD.glance_at(|board| board.posts);
-        let is_behind = |known: &&mut Settings| known.posts.max(known.plain_posts) < posts;
-        KNOWN.with(|known| known.as_mut().filter(is_behind).map(|known| known.follow(true)));
+        follow_news(true, |known| known.posts.max(known.plain_posts));
     }
 }
 
