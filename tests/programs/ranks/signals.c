@@ -163,8 +163,8 @@ static void handlers_run_on_the_stacks_that_they_ask_for(void) {
     BARRIER();
     choose_handlers();
     take_signals(NULL);
-    if (size) take_signals(NULL);
-    else OK(pthread_create(&thread, NULL, take_signals, NULL)), OK(pthread_join(thread, NULL));
+    OK(pthread_create(&thread, NULL, take_signals, NULL));
+    OK(pthread_join(thread, NULL));
     BARRIER();
     for (int use = 0; use < 2 * USES; use++) {
         EQUAL(ticks_page[use * PAGE + (rank + 1) % ranks], 1);
