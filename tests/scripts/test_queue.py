@@ -29,8 +29,11 @@ SLOTS_PER_CORE = 4
 FILL = {"short": 0.8, "long": 0.8, "soak": 2.0}
 MOST_SLOTS = 8 * SLOTS_PER_CORE
 UNKNOWN_SLOTS = 6
+# A long job under faults waits for many processes in turn, so it needs free cores beyond those that it keeps busy.
+STORM_CORE_SECONDS = 60
+STORM_SLOTS = 4 * SLOTS_PER_CORE
 REPEAT = re.compile(r"lockclock-tests::(auto|plain)_")
-# These compare the times of a job's parts, so they get as many slots as a storm.
+# These compare the times of a job's parts, so they get the most slots.
 TIMED = "binary(=command) & test(/^profile::/)"
 ALWAYS_LONG = "binary(=scripts) & test(/^(known_bugs|kernels)::/)"
 
@@ -46,7 +49,8 @@ class Cost(NamedTuple):
     has_fault: bool
 
     def slots(self) -> int:
-        return min(MOST_SLOTS, max(1, math.ceil(SLOTS_PER_CORE * self.core_seconds / max(self.seconds, 0.1))))
+        least = STORM_SLOTS if self.has_fault and self.core_seconds >= STORM_CORE_SECONDS else 1
+        return min(MOST_SLOTS, max(least, math.ceil(SLOTS_PER_CORE * self.core_seconds / max(self.seconds, 0.1))))
 
     def priority(self) -> int:
         """Unknown tests have 0, and so go with those of about ten seconds."""
