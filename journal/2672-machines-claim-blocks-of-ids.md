@@ -13,6 +13,9 @@
 A machine claims two blocks of 32 ids, and uses up ids until it is in the first. It does so with threads that end at once, which send no signal and leave no zombie. Each start costs one such thread, and a claim costs a lock and another thread.
 Among N machines that keep in step, up to 2N ids are wasted for each that is used. That was not timed.
 
+The first version stopped 1 of 20 runs of six threads that start children at once, on a loaded machine. A thread was held up between its last look and its `clone`, while its neighbour passed through another machine's blocks.
+Each now holds a `flock` on `/proc/self/ns/pid`, which is one file for just the processes that share ids. The child gives it up at once, so nobody waits for its `exec`. None of 229 runs has stopped since.
+
 Claims cannot be kept for good: one busy machine would come to own all 32,768 ids. So the last 384 are kept.
 
 **Left.** This makes a clash rare, and not impossible. If one happens, a thread that has such a child itself is taken to mean that.

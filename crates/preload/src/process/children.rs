@@ -136,6 +136,9 @@ fn fork_and_serve(frames: Range<usize>) -> Result<(pid_t, Legacy), c_int> {
     // SAFETY: the child has only this thread, as it would have had anyway.
     let child = unsafe { next!(fn fork() -> pid_t)() };
     let error = std::io::Error::last_os_error();
+    if child != 0 {
+        child_ids::after_clone(false);
+    }
     drop(FOR_CHILD.take());
     match child {
         ..0 => Err(error.raw_os_error().unwrap_or(libc::EAGAIN)),

@@ -1,6 +1,6 @@
 //! The [stubs](super::stubs) for a `clone` whose child has something to do before it runs the program's code.
 
-use super::{inheritance, stubs};
+use super::{child_ids, inheritance, stubs};
 use crate::restart::watched;
 use std::arch::naked_asm;
 use std::sync::atomic::AtomicU64;
@@ -18,6 +18,7 @@ pub fn find(site: u64) -> usize {
 }
 
 extern "C" fn after_clone(result: isize) {
+    child_ids::after_clone(result == 0);
     inheritance::after_clone(result == 0);
     if result == 0 {
         watched::join();

@@ -78,7 +78,7 @@ fn serve(info: &libc::siginfo_t, context: &mut ucontext_t) {
         Some(result) => give(result, context),
         None => {
             let has_sequel = in_program() && inheritance::before_clone(call) || watched::concerns(call);
-            child_ids::before_clone(call);
+            let has_sequel = child_ids::before_clone(call) || has_sequel;
             let find = if has_sequel { clones::find } else { stubs::find };
             context.uc_mcontext.gregs[REG_RIP as usize] = find(site as u64) as i64;
         }
