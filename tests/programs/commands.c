@@ -39,7 +39,12 @@ static void take(const char *step, char *rest) {
     else if (!strcmp(step, "id")) sprintf(id, "%d", getpid()), setenv("ID", id, 1);
     else if (!strcmp(step, "signal")) while (sem_wait(&signalled)) {}
     else if (!strcmp(step, "unless")) assert(!access(rest, F_OK) || !system("echo half > made; echo at one >&2; until [ -e one ]; do sleep 0.02; done; echo whole > made"));
-    else if (!strcmp(step, "fork")) {
+    else if (!strcmp(step, "renew")) {
+        // As `make` does, for a table from the start of 1970.
+        struct stat table;
+        assert(!stat("table", &table));
+        if (!table.st_mtime) run(rest);
+    } else if (!strcmp(step, "fork")) {
         // Its child runs no other program.
         if (!fork()) show(rest), _exit(0);
         assert(wait(&status) > 0 && !status);

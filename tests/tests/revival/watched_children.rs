@@ -59,6 +59,51 @@ fn what_a_child_has_half_made_is_not_taken_for_done() {
 }
 
 #[test]
+fn nor_is_it_after_another_child_has_run() {
+    let play = play("exec RUN", RERUN, &["run :", "unless made", "show made"]);
+    play.go_back();
+    assert_eq!(finish(play).0.success(), "whole\n");
+}
+
+#[test]
+fn a_child_finds_nothing_that_later_children_had_made() {
+    let steps = [
+        "run mkdir parts; echo 1 > parts/1; echo a > p1; cat parts/* p? > sum",
+        "run echo 2 > parts/2; mkdir draft; echo b > draft/p; mv draft/p p2; mv draft parts/3",
+        "at one",
+        "show sum",
+    ];
+    let play = play("exec RUN", RERUN, &steps);
+    play.go_back();
+    play.await_times("at one", 2);
+    play.go_back();
+    let (finished, sandbox) = finish(play);
+    assert_eq!(finished.success(), "1\na\n");
+    assert_eq!(sandbox.shell("find . -name '*aside*'; ls parts").finish().success(), "1\n2\n3\n");
+}
+
+#[test]
+fn an_older_file_that_a_child_has_half_replaced_is_shown_as_it_was() {
+    let tool =
+        "renew echo half > table; echo at one >&2; until [ -e one ]; do sleep 0.02; done; echo whole > table";
+    let steps = ["run echo > result", "keep kept", tool, "show table"];
+    let play = play("touch -d @0 table; exec RUN", RERUN, &steps);
+    play.go_back();
+    assert_eq!(finish(play).0.success(), "whole\n");
+}
+
+#[test]
+fn a_log_that_a_child_has_begun_by_appending_stays_where_it_is() {
+    let tool = "run echo own >> log; echo at one >&2; until [ -e one ]; do sleep 0.02; done";
+    let play = play("exec RUN", RERUN, &[tool]);
+    play.sandbox.shell("echo other >> log").finish().success();
+    play.go_back();
+    let (finished, sandbox) = finish(play);
+    finished.success();
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "own\nother\nown\n");
+}
+
+#[test]
 fn a_childs_file_that_another_program_has_added_to_stays_where_it_is() {
     let play = play("exec RUN", RERUN, &["mkdir new", "run echo own >> new/table", "at one"]);
     play.sandbox.shell("echo other >> new/table").finish().success();

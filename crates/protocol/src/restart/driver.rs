@@ -276,7 +276,8 @@ pub trait Host {
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
     async fn undo(&mut self, heritage: &Heritage, report: &mut Report) -> Result<(), Failure>;
 
-    /// Empties the [wings that are due](super::UndoLog::due_wings). Only a host that makes wings is asked.
+    /// Empties the [wings that are due](super::UndoLog::due_wings), and sets aside what children have made.
+    /// Only a host that makes wings or watches children is asked.
     fn hand_back(&mut self, _heritage: &Heritage) -> Result<(), Failure> {
         unreachable!("this host makes no wing")
     }

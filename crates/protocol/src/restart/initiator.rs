@@ -187,9 +187,7 @@ impl<D: Driver> Initiator<'_, D> {
                     records.extend(copies.into_iter().map(|(place, inode)| Record::Copied(place, inode)));
                 }
                 term.log(incarnation.attempt(0), records).await?;
-                if term
-                    .change(|state| state.heritage.iter().any(|it| it.undo.due_wings().next().is_some()))?
-                {
+                if term.change(|state| state.heritage.iter().any(|it| it.undo.needs_handing_back()))? {
                     self.ask(Order::HandBack).await?.map_err(stop)?;
                     term.log(incarnation.attempt(0), vec![Record::HandedBack]).await?;
                 }

@@ -11,6 +11,9 @@
 //! So the past ends for the whole job before it looks at a changed thing while it may have a [`Stake`], and before it starts a child,
 //! which sees the present. So it does once a claim ends otherwise than before. A job that had a lock at a checkpoint is shown no past at all.
 //!
+//! What only the job's children have changed is another matter. It has not been put back, so its present is the job's own future. Its
+//! past outlasts every stake and every start of a child, and ends when a child changes it again.
+//!
 //! No checkpoint is taken while a look is owed, so none is forgotten. If one is not made again in time, the present is shown, and
 //! making it after that stops the job.
 
@@ -121,6 +124,8 @@ struct Subject {
     until: Option<SystemTime>,
     /// If it is on this machine's own disks, those. Other machines' namesakes do not count.
     disks: Option<u64>,
+    /// Whether all that differs is the work of the job's children.
+    is_childs: bool,
 }
 
 /// What one machine has to show, in one incarnation.
@@ -187,7 +192,7 @@ impl Subject {
 
 impl Past {
     /// For a machine with these disks, once the job's own changes have been undone. `compare` looks at the present, and is given
-    /// the names that the job had changed before each look.
+    /// the names that the job or its children had changed before each look.
     pub fn of(
         log: &UndoLog,
         disks: u64,
@@ -213,6 +218,7 @@ impl Past {
                     changed.insert(place.path());
                     ends.entry(place.path()).or_insert(latest);
                 }
+                Record::Childs(path, _) => _ = changed.insert(Path::new(path)),
                 Record::PutBack => (run, changed) = (run + 1, BTreeSet::new()),
                 Record::Failed => all.clear(),
                 Record::Held(_) => return Self::default(),
@@ -229,6 +235,21 @@ impl Past {
         let ages = subjects.values().filter_map(|it| Some(it.turn(it.turns.len().checked_sub(1)?)?.age));
         let patience = ages.max().unwrap_or_default() * SLOWDOWN + GRACE;
         Self { subjects, has_looked, taken, position: log.records().count(), patience, ..Self::default() }
+    }
+
+    /// The same, given whether a name is as the job's children have left it.
+    pub fn with_children(mut self, have_left: impl Fn(&Path) -> bool) -> Self {
+        for subject in self.subjects.values_mut() {
+            subject.is_childs = subject.history.iter().all(|(look, difference)| {
+                let target = Path::new(&look.target);
+                match difference {
+                    None => true,
+                    Some(Difference::Whole) => have_left(target),
+                    Some(Difference::Entries(names)) => names.iter().all(|it| have_left(&target.join(it))),
+                }
+            });
+        }
+        self
     }
 
     /// Whether only the present is shown from now on.
@@ -256,7 +277,7 @@ impl Past {
     pub fn view(&mut self, log: &UndoLog, now: Duration, path: &Path, question: Question) -> View {
         self.follow(log, now);
         let Some(subject) = self.subjects.get(&(path.into(), question)) else { return View::Present };
-        if !self.claims.is_empty() {
+        if !self.claims.is_empty() && !subject.is_childs {
             return View::Claimed;
         } else if self.is_overdue {
             return View::Overdue;
@@ -292,11 +313,11 @@ impl Past {
                 Record::Contending(Stake::Refused(name))
                     if self.taken.contains(name) || self.claims.contains(name) => {}
                 Record::Contending(Stake::Removed(name)) if self.claims.remove(name) => {}
-                Record::Contending(_) | Record::Spawned => return self.subjects.clear(),
+                Record::Contending(_) | Record::Spawned => self.subjects.retain(|_, it| it.is_childs),
                 _ if self.is_overdue => {}
                 Record::Looked(look) => self.repeat(&look.place, look.question, look.times as usize),
                 Record::Polled(place, question) => self.repeat(place, *question, usize::MAX),
-                Record::Name(Place { path, .. }, _) | Record::Filled(path) => {
+                Record::Name(Place { path, .. }, _) | Record::Filled(path) | Record::Childs(path, _) => {
                     _ = self.changed.insert(path.into())
                 }
                 _ => {}
@@ -328,7 +349,7 @@ impl Past {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::restart::CheckpointId;
+    use crate::restart::{CheckpointId, ChildsDeed};
 
     /// A job whose files all have length 9 now.
     #[derive(Default)]
@@ -460,6 +481,19 @@ mod tests {
             assert_eq!(job.looks("b"), Some(9));
             assert!(job.past.is_over());
         }
+    }
+
+    #[test]
+    fn what_a_child_has_changed_is_shown_as_it_was_until_a_child_changes_it_again() {
+        let mut job = Job::default();
+        ["others", "table", "table"].into_iter().for_each(|name| job.sees(name, 1));
+        job.goes_back();
+        job.past = job.past.with_children(|name| name == "table");
+        [Record::Spawned, Record::Contending(Stake::Lasting)].into_iter().for_each(|it| job.add(it));
+        assert_eq!(["others", "table"].map(|name| job.looks(name).unwrap()), [9, 1]);
+        job.add(Record::Childs("table".into(), ChildsDeed::Replaces));
+        assert_eq!(job.looks("table"), Some(9));
+        assert!(job.past.is_over());
     }
 
     #[test]

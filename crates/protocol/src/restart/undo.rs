@@ -121,7 +121,7 @@ impl Version {
 }
 
 /// Where and when the job has found something as it was.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
     /// The disks of the machine that looked.
     pub disks: u64,
@@ -155,6 +155,20 @@ pub enum ChildsDeed {
     Alters,
     /// Every child that had done either has ended, and this is there. Or the program is about to remove just what they have left.
     Leaves(Trace),
+    /// It has found the name free, and is about to put something there. That is no file to append to, which others may share.
+    Makes {
+        /// Where and when.
+        seen: Seen,
+        /// Whether the call would have kept nothing of a file that had the name.
+        is_afresh: bool,
+    },
+}
+
+impl ChildsDeed {
+    /// Whether nothing remains of what was there.
+    pub fn replaces(self) -> bool {
+        matches!(self, Self::Replaces | Self::Makes { .. })
+    }
 }
 
 /// As much of what lies under a name as tells whether it is still as a child has left it.
@@ -697,6 +711,12 @@ impl UndoLog {
     pub fn due_wings(&self) -> impl Iterator<Item = &Wing> {
         let recent = self.records().rev().take_while(|it| !matches!(it, Record::HandedBack));
         recent.skip_while(|it| !matches!(it, Record::PutBack)).filter_map(Record::wing)
+    }
+
+    /// Whether any member has something to do once all is put back: to empty a wing, or to set aside what children have made.
+    pub fn needs_handing_back(&self) -> bool {
+        self.due_wings().next().is_some()
+            || self.records().any(|it| matches!(it, Record::Childs(_, ChildsDeed::Makes { .. })))
     }
 
     /// The process id that the program [knows](Record::KnowsId).

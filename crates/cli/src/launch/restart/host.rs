@@ -225,7 +225,7 @@ impl Machine {
         }
         let mut places = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
         let mut places = places.take().expect("it has been recovered");
-        self.settle_aside(&places, next.is_none());
+        self.settle_aside(&places, next.is_none())?;
         places.retain(|place| place.disks.is_none_or(|disks| disks == term.me().disks));
         let unsynced = places.iter().filter(|place| durable || !files::is_local(place.path()));
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
@@ -371,12 +371,16 @@ impl Machine {
     }
 
     /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.
-    fn settle_aside(&self, changed: &BTreeSet<Place>, is_end: bool) {
+    fn settle_aside(&self, changed: &BTreeSet<Place>, is_end: bool) -> Result<(), Over> {
         let (incarnation, me) = (&self.term.incarnation, self.term.me());
         if incarnation.number == 0 || incarnation.members.iter().find(|it| it.disks == me.disks) != Some(&me)
         {
-            return;
+            return Ok(());
         }
+        let remade = self
+            .term
+            .with(|state| state.logic.heritage.as_ref().map(|it| files::products::remade(&it.undo)))?;
+        let remade = remade.expect("it has been recovered");
         let mut folders = vec![Aside::new(incarnation.origin, me.disks)];
         if self.term.place() == 0 {
             let living = Vec::from_iter(incarnation.members.iter().map(|it| it.disks));
@@ -384,13 +388,23 @@ impl Machine {
         }
         let changed = BTreeSet::from_iter(changed.iter().map(Place::path));
         for aside in folders {
-            if aside.settle(&|path| changed.contains(path)) && is_end {
+            if aside.settle(&|path| changed.contains(path), &remade) && is_end {
                 say(format_args!(
                     "{} has what children had written before going back, and have not written again; remove it if that is of no use",
                     aside.path().display()
                 ));
             }
         }
+        Ok(())
+    }
+}
+
+fn announce_aside(aside: &Aside, was_there: bool) {
+    if !was_there && aside.path().exists() {
+        say(format_args!(
+            "what children have made since then is kept in {} until they have written it again",
+            aside.path().display()
+        ));
     }
 }
 
@@ -559,12 +573,7 @@ impl Host for Machine {
         // Other members may have yet to put back what these guard.
         (self.guards, self.lock_files) = (guards, undoing.lock_files());
         report.copies = files::copies(&duty);
-        if !was_there && aside.path().exists() {
-            say(format_args!(
-                "what children have written in the program's new directories is kept in {} until they have written it again",
-                aside.path().display()
-            ));
-        }
+        announce_aside(&aside, was_there);
         // The log is about to say that they have been put back.
         let durable = term.warden.folder.is_some();
         files::sync(duty.paths().filter(|_| durable), durable).map_err(Failure::Obstacle)
@@ -579,6 +588,14 @@ impl Host for Machine {
             files::remove_lock_file(&path, &mut self.guards, &users)
                 .unwrap_or_else(|error| tracing::warn!(?path, "it stays, empty: {error}"));
         }
+        let (incarnation, me) = (&self.term.incarnation, self.term.me());
+        let aside = Aside::new(incarnation.origin, me.disks);
+        let was_there = aside.path().exists();
+        self.await_lease()?;
+        files::products::set_aside(&heritage.undo, me, &incarnation.members, &users, &aside).map_err(
+            |error| Failure::Obstacle(format!("what children have made cannot be set aside: {error}")),
+        )?;
+        announce_aside(&aside, was_there);
         Ok(())
     }
 

@@ -1,11 +1,12 @@
-//! What children have made in a directory that the program has made. It must be out of the way before they run again.
+//! What children have made since the checkpoint. It must be out of the way before they run again.
 //!
 //! Why it is safe. Only what a child was [seen to make](super::children) is moved, to a folder in the working directory. Nothing shows
-//! that no other program has written to it while that child ran. So it is removed from there only if its bytes are elsewhere too, or the
-//! job has itself removed its name.
+//! that no other program has written to it while that child ran. So it is removed from there only if its bytes are elsewhere too, the
+//! job has itself removed its name, or a child's second run would have erased it where it was.
 
 use super::aliases::Aliases;
 use super::{look, make_private_directory};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::unix::fs::symlink;
@@ -15,14 +16,16 @@ use std::path::{Path, PathBuf};
 const THING: &str = "saved";
 const ORIGIN: &str = "from";
 
-/// The largest things below a directory of which every part `is_childs`, and whether that is all.
-fn find(directory: &Path, is_childs: &dyn Fn(&Path) -> bool) -> io::Result<(Vec<PathBuf>, bool)> {
+/// The largest things among or below these of which every part `is_childs`, and whether that is all.
+fn find(paths: Vec<PathBuf>, is_childs: &dyn Fn(&Path) -> bool) -> io::Result<(Vec<PathBuf>, bool)> {
     let (mut found, mut is_all) = (Vec::new(), true);
-    for path in entries(directory)? {
+    for path in paths {
         let Some(status) = look(&path)? else { continue };
-        let (parts, is_whole) = match status.is_dir().then(|| find(&path, is_childs)) {
+        let (parts, is_whole) = match status.is_dir().then(|| find(entries(&path)?, is_childs)) {
             None => (Vec::new(), true),
             Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied => (Vec::new(), false),
+            // Another member has taken it.
+            Some(Err(error)) if error.kind() == ErrorKind::NotFound => continue,
             Some(outcome) => outcome?,
         };
         let goes = is_whole && is_childs(&path);
@@ -66,7 +69,17 @@ impl Aside {
         is_childs: &dyn Fn(&Path) -> bool,
         wings: &Aliases,
     ) -> io::Result<()> {
-        let (paths, _) = find(directory, is_childs)?;
+        self.take_among(entries(directory)?, is_childs, wings)
+    }
+
+    /// The same for these names, and for what is below them.
+    pub(super) fn take_among(
+        &self,
+        paths: Vec<PathBuf>,
+        is_childs: &dyn Fn(&Path) -> bool,
+        wings: &Aliases,
+    ) -> io::Result<()> {
+        let (paths, _) = find(paths, is_childs)?;
         let mut free = (0_u64..).map(|number| self.0.join(number.to_string())).filter(|it| !it.exists());
         for path in paths {
             let slot = free.next().expect("there are enough numbers");
@@ -78,11 +91,11 @@ impl Aside {
         Ok(())
     }
 
-    /// Removes what the job has made again, or has itself `removed`. Tells whether anything is left.
-    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool) -> bool {
+    /// Removes what the job has made again or has itself `removed`, and what children have `remade`. Tells whether anything is left.
+    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool, remade: &BTreeSet<PathBuf>) -> bool {
         let settle_slot = |slot: &Path| {
             if look(&slot.join(THING))?.is_some() {
-                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed)?;
+                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed, remade)?;
             }
             if look(&slot.join(THING))?.is_none() { fs::remove_dir_all(slot) } else { Ok(()) }
         };
@@ -106,9 +119,15 @@ fn is_draft(thing: &Path, origin: &Path) -> io::Result<bool> {
     Ok(fs::metadata(thing)?.len() == 0 || others.iter().any(is_whole))
 }
 
-fn settle(thing: &Path, origin: &Path, removed: &dyn Fn(&Path) -> bool) -> io::Result<()> {
+fn settle(
+    thing: &Path,
+    origin: &Path,
+    removed: &dyn Fn(&Path) -> bool,
+    remade: &BTreeSet<PathBuf>,
+) -> io::Result<()> {
     let (old, now) = (fs::symlink_metadata(thing)?, look(origin)?);
     let is_spent = match &now {
+        _ if remade.contains(origin) => true,
         None => removed(origin) || old.is_dir() || old.is_file() && is_draft(thing, origin)?,
         Some(now) if now.file_type() != old.file_type() => false,
         Some(now) if now.is_file() => old.len() <= now.len() && begins(thing, origin)?,
@@ -119,7 +138,7 @@ fn settle(thing: &Path, origin: &Path, removed: &dyn Fn(&Path) -> bool) -> io::R
         return if is_spent { fs::remove_file(thing) } else { Ok(()) };
     }
     for part in entries(thing)? {
-        settle(&part, &origin.join(part.file_name().expect("it was listed")), removed)?;
+        settle(&part, &origin.join(part.file_name().expect("it was listed")), removed, remade)?;
     }
     if is_spent && entries(thing)?.is_empty() { fs::remove_dir(thing) } else { Ok(()) }
 }

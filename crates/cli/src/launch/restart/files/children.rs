@@ -36,8 +36,7 @@ impl<'a> Children<'a> {
                 Record::Link(place, ..) => _ = used.insert(&place.path),
                 Record::Workplace(path, ..) => _ = used.insert(path),
                 Record::Childs(path, deed) => {
-                    let (work, replaces) =
-                        (all.entry(Path::new(path)).or_default(), *deed == ChildsDeed::Replaces);
+                    let (work, replaces) = (all.entry(Path::new(path)).or_default(), deed.replaces());
                     work.has_replaced |= replaces;
                     work.is_product |= replaces && !used.contains(path);
                     work.left = if let ChildsDeed::Leaves(trace) = deed { Some(*trace) } else { None };

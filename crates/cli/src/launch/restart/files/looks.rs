@@ -87,6 +87,7 @@ pub fn list_with(
 pub fn past(log: &UndoLog, disks: u64) -> Past {
     let own = Own::of(log);
     Past::of(log, disks, |look, changed| compare(&own, look, changed, disks))
+        .with_children(|it| own.children.have_left(it))
 }
 
 /// What other programs have changed of an answer. What cannot be looked at here, the program cannot look at either.

@@ -25,6 +25,7 @@ mod own;
 mod owners;
 mod pages;
 pub mod premises;
+pub mod products;
 mod recorder;
 pub mod restorers;
 mod room;

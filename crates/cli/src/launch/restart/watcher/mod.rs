@@ -23,7 +23,7 @@ use former_id::FormerId;
 use given::Given;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::restart::{ChildsDeed, Driver, Over, Record};
+use lockclock_protocol::restart::{ChildsDeed, Driver, Over, Record, Seen};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::stand_in;
 use lockclock_sys::warden::{Change, Name};
@@ -266,11 +266,14 @@ impl Watcher<'_> {
                 self.note_read(thread, name)?;
             }
             if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0 {
-                changes.extend(resolve(thread, name).and_then(|path| Some((deed_of(&path, flags)?, path))));
+                changes.extend(
+                    resolve(thread, name)
+                        .and_then(|path| Some((deed_of(&path, flags, self.term.me().disks)?, path))),
+                );
             }
         }
-        if let ([(_, Use::Moves), _], [(_, from), (_, to)]) = (names, &changes[..]) {
-            let (from, to) = (from.clone(), to.clone());
+        if let ([(_, Use::Moves), _], [(_, from), (deed, to)]) = (names, &changes[..]) {
+            let (from, deed, to) = (from.clone(), *deed, to.clone());
             let parts = below(&from);
             // A second run would need what is moved to be where it was.
             for path in
@@ -282,7 +285,7 @@ impl Watcher<'_> {
                 )?;
             }
             changes.extend(
-                parts.iter().flat_map(|it| [from.join(it), to.join(it)]).map(|it| (ChildsDeed::Replaces, it)),
+                parts.iter().flat_map(|it| [(ChildsDeed::Replaces, from.join(it)), (deed, to.join(it))]),
             );
         }
         if changes.is_empty() {
@@ -311,11 +314,19 @@ fn descriptor_named(name: &Name) -> Option<RawFd> {
 }
 
 /// What a call does that has these flags of `open`, or acts as if it had. None if it is about to fail, or changes no file.
-fn deed_of(path: &Path, flags: i32) -> Option<ChildsDeed> {
+fn deed_of(path: &Path, flags: i32, disks: u64) -> Option<ChildsDeed> {
     let has = |bits| flags & bits == bits;
     match path.symlink_metadata() {
         _ if lockclock_sys::warden::is_systems(path) || has(libc::O_TMPFILE) => None,
-        Err(_) => has(libc::O_CREAT).then_some(ChildsDeed::Replaces),
+        Err(_) if !has(libc::O_CREAT) => None,
+        Err(error)
+            if error.kind() == std::io::ErrorKind::NotFound
+                && (!has(libc::O_APPEND) || has(libc::O_EXCL)) =>
+        {
+            let seen = Seen { disks, time: std::time::SystemTime::now() };
+            Some(ChildsDeed::Makes { seen, is_afresh: has(libc::O_TRUNC) || has(libc::O_EXCL) })
+        }
+        Err(_) => Some(ChildsDeed::Replaces),
         Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => None,
         Ok(_) if has(libc::O_TRUNC) => Some(ChildsDeed::Replaces),
         Ok(_) => Some(ChildsDeed::Alters),

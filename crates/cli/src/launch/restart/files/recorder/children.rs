@@ -58,7 +58,7 @@ impl Recorder {
         names.for_each(|name| self.note_links(thread, name));
         for (deed, path) in changes {
             self.note_exposure(&path);
-            let replaces = deed == ChildsDeed::Replaces;
+            let replaces = deed.replaces();
             let is_logged =
                 |all: &BTreeSet<_>| all.contains(&(child, true)) || all.contains(&(child, replaces));
             if self.children.unfinished.get(&path).is_some_and(is_logged) || !self.count_reading() {

@@ -1,0 +1,87 @@
+//! The names that were free at the checkpoint, and under which children have put something since. A job that has gone back would take
+//! that for finished work, so it is [set aside](super::aside) once all the job's own changes have been undone.
+//!
+//! Why it is safe. Nothing is removed. A thing stays where it is if another program has changed it since its child ended, has it locked
+//! or is writing to it. The log is read from the checkpoint on, so an attempt that is cut short is completed by the next.
+
+use super::aliases::Aliases;
+use super::aside::Aside;
+use super::children::trace_of;
+use super::names::place_of;
+use super::users::Users;
+use super::{caches, look, versions};
+use lockclock_protocol::restart::{ChildsDeed, Peer, Record, Seen, Trace, UndoLog};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// A file's times may be so much behind the clock.
+const COARSEST_TICK: Duration = Duration::from_secs(2);
+
+struct Product {
+    /// Where and when a child last found its name free.
+    made: Seen,
+    /// Each way in which children have left it. Going back restores an early one if the program had gone on to change that.
+    traces: Vec<Trace>,
+    is_unfinished: bool,
+}
+
+fn products(log: &UndoLog) -> BTreeMap<&Path, Product> {
+    let (mut all, mut named) = (BTreeMap::<_, Product>::new(), BTreeSet::new());
+    for record in log.records() {
+        match record {
+            Record::Name(place, _) => _ = named.insert(place.path()),
+            Record::Childs(path, deed) => {
+                match (named.insert(Path::new(path)), all.get_mut(Path::new(path)), *deed) {
+                    (true, _, ChildsDeed::Makes { seen: made, .. }) => {
+                        all.insert(
+                            Path::new(path),
+                            Product { made, traces: Vec::new(), is_unfinished: true },
+                        );
+                    }
+                    (_, None, _) => {}
+                    (_, Some(it), ChildsDeed::Makes { seen: made, .. }) => {
+                        (it.made, it.is_unfinished) = (made, true)
+                    }
+                    (_, Some(it), ChildsDeed::Replaces | ChildsDeed::Alters) => it.is_unfinished = true,
+                    (_, Some(it), ChildsDeed::Leaves(trace)) => {
+                        it.traces.push(trace);
+                        it.is_unfinished = false;
+                    }
+                }
+            }
+            // What has such a name now is not the work of a child that was cut short before.
+            Record::HandedBack => all.values_mut().for_each(|it| it.is_unfinished = false),
+            _ => {}
+        }
+    }
+    all
+}
+
+/// Sets aside those that fall to this member. Of a lost machine's disks it may see the same files, or older namesakes of its own.
+pub fn set_aside(log: &UndoLog, me: Peer, members: &[Peer], users: &Users, aside: &Aside) -> io::Result<()> {
+    let first_with = |disks: Option<u64>| members.iter().find(|it| disks.is_none_or(|its| its == it.disks));
+    let all = products(log);
+    caches::renew(all.keys().copied());
+    let is_childs = |path: &Path| {
+        let (Some(product), Ok(Some(now))) = (all.get(path), look(path)) else { return false };
+        let is_new = || versions::stamp_of(&now).1 + COARSEST_TICK >= product.made.time;
+        let owner = first_with(place_of(path, product.made.disks).disks);
+        owner.or_else(|| first_with(Some(me.disks)).filter(|_| is_new())) == Some(&me)
+            && (product.is_unfinished || product.traces.contains(&trace_of(path)))
+            && !(now.is_file() && users.has_other(path, &now, false))
+    };
+    let tops = all.keys().filter(|path| !path.ancestors().skip(1).any(|it| all.contains_key(it)));
+    let tops = tops.filter(|it| it.symlink_metadata().is_ok()).map(|it| it.to_path_buf());
+    aside.take_among(tops.collect(), &is_childs, &Aliases::default())
+}
+
+/// The names that children have made afresh since the job last went back. That would have ended what was set aside, had it stayed.
+pub fn remade(log: &UndoLog) -> BTreeSet<PathBuf> {
+    let name = |record: &Record| match record {
+        Record::Childs(path, ChildsDeed::Makes { is_afresh: true, .. }) => Some(path.into()),
+        _ => None,
+    };
+    log.outstanding().filter_map(name).collect()
+}

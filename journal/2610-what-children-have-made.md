@@ -1,0 +1,17 @@
+# What children have made
+
+**The problem.** Going back left children's files where they were ([2601](2601-watching-children.md)). A program that runs a tool only if its file is missing then read half a table, and ended with 0.
+
+| Option | Verdict |
+|---|---|
+| Stop if a child has left anything | It ends each job that fails while Devito compiles. Not built |
+| **Set aside what a child has made under a free name** | Built. Later children, as with `cat p*.su`, miss it too |
+| The same for a file that it has begun by appending | No. Several jobs' tools share such logs, and their lines would go aside with it |
+| Stop at a look for an older name that a child has replaced | It strikes a program that only asks whether its output exists, and then replaces it. Not built |
+| **Show such a name's past until a child changes it again** | Built. The past ends at a lock or a child because others may have changed things. Here nobody else has |
+
+Things are set aside only once the log says that all is put back. The program may have renamed or changed a child's file, and undoing that brings it back first. An attempt that was begun again would otherwise miss it.
+
+**What went wrong.** A file that differs in each run, such as one with a process id, stayed aside for ever, and a test of `--resume` found that folder. It now goes when a child makes that name afresh, which would have erased it in place too.
+
+**What is left.** A child's own look at an older file finds what its first run has left.
