@@ -14,4 +14,13 @@ Things are set aside only once the log says that all is put back. The program ma
 
 **What went wrong.** A file that differs in each run, such as one with a process id, stayed aside for ever, and a test of `--resume` found that folder. It now goes when a child makes that name afresh, which would have erased it in place too.
 
-**What is left.** A child's own look at an older file finds what its first run has left.
+**A file that both have changed.** `subprocess.run(tool, stdout=open(name, "w"))` stopped a job that 0.4.0 took back: the program has made the file, so only the tally could explain its bytes.
+
+| Option | Verdict |
+|---|---|
+| Tally a child's writes | A round trip for each. Not built |
+| Excuse any file that a child has inherited | `system` passes on every descriptor without `O_CLOEXEC`, so a rival's writes to the job's tables would pass. Only standard output and error count, and no log |
+| Rename the file aside | An older file would lose its inode, and whoever has it open would follow it. Not built |
+| **Copy it aside, empty it, and go on as usual** | Built, for a file whose old bytes are all in the log and that the tally has failed to explain. It costs one copy |
+
+**What is left.** A new log that a child inherits with `O_APPEND` still stops the job. A child's own look at an older file finds what its first run has left.

@@ -1,5 +1,6 @@
 // Takes the steps in the file `steps`, one to a line. `ID` in the environment is its first process id, if a step asks for that.
 #include <assert.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
@@ -26,6 +27,18 @@ static void *run(void *command) {
     return NULL;
 }
 
+// As Python's subprocess.run(command, stdout=open("result", "w")) does.
+static void run_into_result(const char *command) {
+    int file = open("result", O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644), status;
+    if (!fork()) dup2(file, 1), execlp("sh", "sh", "-c", command, NULL), _exit(1);
+    assert(wait(&status) > 0 && !status && !close(file));
+}
+
+static void write_result(const char *mode, const char *line) {
+    FILE *file = fopen("result", mode);
+    assert(file && fprintf(file, "%s\n", line) > 0 && !fclose(file));
+}
+
 static void take(const char *step, char *rest) {
     pthread_t thread;
     char id[16];
@@ -39,6 +52,9 @@ static void take(const char *step, char *rest) {
     else if (!strcmp(step, "id")) sprintf(id, "%d", getpid()), setenv("ID", id, 1);
     else if (!strcmp(step, "signal")) while (sem_wait(&signalled)) {}
     else if (!strcmp(step, "unless")) assert(!access(rest, F_OK) || !system("echo half > made; echo at one >&2; until [ -e one ]; do sleep 0.02; done; echo whole > made"));
+    else if (!strcmp(step, "into")) run_into_result(rest);
+    else if (!strcmp(step, "write")) write_result("w", rest);
+    else if (!strcmp(step, "add")) write_result("a", rest);
     else if (!strcmp(step, "renew")) {
         // As `make` does, for a table from the start of 1970.
         struct stat table;

@@ -104,6 +104,46 @@ fn a_log_that_a_child_has_begun_by_appending_stays_where_it_is() {
 }
 
 #[test]
+fn a_file_that_the_program_and_its_children_fill_by_turns_is_made_again() {
+    let slow = "into echo 1; echo at one >&2; until [ -e one ]; do sleep 0.02; done; echo 2";
+    let scenes: [(&[&str], &str); 6] = [
+        (&[slow, "show result"], "1\n2\n"),
+        (&["into echo 1", "show result", "into echo 22", "add 3", "at one", "show result"], "1\n22\n3\n"),
+        (&["into echo 1", "keep kept", "at one", "show kept"], "1\n"),
+        (&["into echo 1", "show result", "remove result", "at one"], "1\n"),
+        (&["write 1", "remove result", "run echo 2 > result", "at one", "show result"], "2\n"),
+        (&["run echo 1 > result", "write 22", "run echo 333 > result", "at one", "show result"], "333\n"),
+    ];
+    for (script, (steps, output)) in
+        ["exec RUN", "seq 3000 > result; exec RUN"].into_iter().flat_map(|it| scenes.map(|scene| (it, scene)))
+    {
+        let play = play(script, RERUN, steps);
+        play.go_back();
+        assert_eq!(finish(play).0.success(), output, "{script}: {steps:?}");
+    }
+}
+
+#[test]
+fn what_such_a_file_held_before_comes_back() {
+    for steps in [["into echo new", "add more"], ["remove result", "run echo new > result"]] {
+        let play = play(
+            "seq 3000 | tee old > result; exec RUN",
+            RERUN,
+            &["run cmp old result", steps[0], steps[1], "at one"],
+        );
+        play.go_back();
+        finish(play).0.success();
+    }
+}
+
+#[test]
+fn but_not_over_what_another_program_has_added_since_the_child_ended() {
+    let play = play("exec RUN", RERUN, &["into echo own", "at one"]);
+    play.sandbox.shell("echo other >> result").finish().success();
+    play.assert_cannot_go_back("another program has added to");
+}
+
+#[test]
 fn a_childs_file_that_another_program_has_added_to_stays_where_it_is() {
     let play = play("exec RUN", RERUN, &["mkdir new", "run echo own >> new/table", "at one"]);
     play.sandbox.shell("echo other >> new/table").finish().success();

@@ -6,6 +6,7 @@
 
 use super::aliases::Aliases;
 use super::{look, make_private_directory};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
@@ -35,12 +36,12 @@ fn find(paths: Vec<PathBuf>, is_childs: &dyn Fn(&Path) -> bool) -> io::Result<(V
     Ok((found, is_all))
 }
 
-/// The folder of one job and one machine's disks.
-pub struct Aside(PathBuf);
+/// The folder of one job and one machine's disks, and the first number in it that may be free.
+pub struct Aside(PathBuf, Cell<u64>);
 
 impl Aside {
     pub fn new(job: u64, disks: u64) -> Self {
-        Self(format!("{}{disks:x}", Self::prefix(job)).into())
+        Self(format!("{}{disks:x}", Self::prefix(job)).into(), Cell::new(0))
     }
 
     fn prefix(job: u64) -> String {
@@ -50,7 +51,9 @@ impl Aside {
     /// Those of all the job's machines that can be seen here. A directory that cannot be listed shows none.
     fn all(job: u64) -> impl Iterator<Item = Self> {
         let names = fs::read_dir(".").into_iter().flatten().flatten().map(|it| PathBuf::from(it.file_name()));
-        names.filter(move |name| name.to_string_lossy().starts_with(&Self::prefix(job))).map(Self)
+        names
+            .filter(move |name| name.to_string_lossy().starts_with(&Self::prefix(job)))
+            .map(|name| Self(name, Cell::new(0)))
     }
 
     /// The folders that machines with other disks than these have left.
@@ -80,15 +83,25 @@ impl Aside {
         wings: &Aliases,
     ) -> io::Result<()> {
         let (paths, _) = find(paths, is_childs)?;
-        let mut free = (0_u64..).map(|number| self.0.join(number.to_string())).filter(|it| !it.exists());
         for path in paths {
-            let slot = free.next().expect("there are enough numbers");
-            let moved = make_private_directory(&slot)
-                .and_then(|()| symlink(wings.public(&path), slot.join(ORIGIN)))
-                .and_then(|()| relocate(&path, &slot.join(THING)));
+            let moved = self.make_room(&path, wings).and_then(|place| relocate(&path, &place));
             moved.unwrap_or_else(|error| tracing::warn!(?path, "it cannot be set aside: {error}"));
         }
         Ok(())
+    }
+
+    /// Takes a copy of a file.
+    pub(super) fn take_copy(&self, path: &Path, wings: &Aliases) -> io::Result<()> {
+        copy(path, &self.make_room(path, wings)?)
+    }
+
+    /// Gives a free name for what has this one.
+    fn make_room(&self, path: &Path, wings: &Aliases) -> io::Result<PathBuf> {
+        let mut slots = std::iter::repeat_with(|| self.0.join(self.1.replace(self.1.get() + 1).to_string()));
+        let slot = slots.find(|it| !it.exists()).expect("there are enough numbers");
+        make_private_directory(&slot)?;
+        symlink(wings.public(path), slot.join(ORIGIN))?;
+        Ok(slot.join(THING))
     }
 
     /// Removes what the job has made again or has itself `removed`, and what children have `remade`. Tells whether anything is left.
@@ -173,14 +186,19 @@ fn relocate(from: &Path, to: &Path) -> io::Result<()> {
     } else if status.is_symlink() {
         symlink(fs::read_link(from)?, to)?;
     } else if status.is_file() {
-        let mut copy = File::create_new(to)?;
-        copy.set_permissions(status.permissions())?;
-        // Half a copy must not pass for the file later.
-        let copied = File::open(from).and_then(|mut file| io::copy(&mut file, &mut copy));
-        copied.or_else(|error| fs::remove_file(to).and(Err(error)))?;
-        copy.set_modified(status.modified()?)?;
-        copy.sync_all()?;
+        copy(from, to)?;
     }
     // A pipe or a socket holds nothing.
     fs::remove_file(from)
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    let status = fs::metadata(from)?;
+    let mut copy = File::create_new(to)?;
+    copy.set_permissions(status.permissions())?;
+    // Half a copy must not pass for the file later.
+    let copied = File::open(from).and_then(|mut file| io::copy(&mut file, &mut copy));
+    copied.or_else(|error| fs::remove_file(to).and(Err(error)))?;
+    copy.set_modified(status.modified()?)?;
+    copy.sync_all()
 }

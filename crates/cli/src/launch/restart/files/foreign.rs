@@ -3,22 +3,26 @@
 //! Why it is safe. Going back changes only pages that the [tally](lockclock_protocol::restart::tally) explains, and only in a file whose
 //! length it explains. Every page is checked before any file is changed, and again just before its own change. Nothing passes without
 //! a [`Proof`], and the files' [times](super::lives) can only add refusals.
+//!
+//! No tally has a child's writes. So a file of the job's that a child has filled is [copied aside](super::aside) before any of it goes.
 
+use super::children::Children;
 use super::lives::{Life, Lives};
 use super::pages::{read_padded, runs_of};
-use super::stamp_of;
 use super::stash::MAX_RUN_BYTES;
 use super::survey::Duty;
 use super::tallies::{SYNC_GAP, Tally};
 use super::traits::open_anyhow;
+use super::{look, stamp_of, uncopied};
 use lockclock_protocol::restart::tally::{self, Account, Caches, PAGE_BYTES, Time};
-use lockclock_protocol::restart::{Birth, Stamp, Was};
+use lockclock_protocol::restart::{Birth, Record, Stamp, Was};
 use rangemap::RangeSet;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
@@ -46,6 +50,8 @@ pub struct Judge<'a> {
     duty: &'a Duty,
     lives: Lives<'a>,
     tally: Tally,
+    /// The files that only a child's writes explain, each as it was found.
+    pub childs_files: BTreeMap<&'a Path, Stamp>,
     /// For a life and a file that may be it. Each was drawn up before going back had changed that file.
     accounts: RefCell<BTreeMap<(usize, Birth), Rc<Account>>>,
 }
@@ -58,17 +64,49 @@ impl<'a> Judge<'a> {
     pub fn new(duty: &'a Duty) -> Result<Self, String> {
         let tally = Tally::read(&duty.records, duty.is_resumed)
             .map_err(|error| format!("the tally of the job's writes cannot be read: {error}"))?;
-        Ok(Self { duty, lives: Lives::of(duty), tally, accounts: RefCell::default() })
+        let mut judge = Self {
+            duty,
+            lives: Lives::of(duty),
+            tally,
+            childs_files: BTreeMap::new(),
+            accounts: RefCell::default(),
+        };
+        judge.childs_files = judge.find_childs_files();
+        Ok(judge)
+    }
+
+    /// Each can be emptied, since the log has all that lay under its name.
+    fn find_childs_files(&self) -> BTreeMap<&'a Path, Stamp> {
+        let (duty, mut pieces) = (self.duty, BTreeMap::<_, Vec<_>>::new());
+        let (children, is_uncopied) = (Children::of(&duty.records), uncopied::may_have_any(&duty.uncopied));
+        for record in &duty.records {
+            if let Record::Bytes(place, offset, bytes, _) = record {
+                pieces.entry(place.path()).or_default().push(*offset..offset + bytes.length());
+            }
+        }
+        let judge = |(path, was): (&'a Path, &Was)| {
+            let now = stamp_of(&look(path).ok()?.filter(|it| it.is_file() && it.nlink() == 1)?);
+            let old_length = if let Was::File(length, _) = was { *length } else { 0 };
+            let is_childs = uncopied::reach(0, pieces.remove(path).unwrap_or_default()) >= old_length
+                && !is_uncopied(path)
+                && (children.have_left_at(&duty.wings.public(path), path)
+                    || self.lives.is_familiar(path, &now));
+            (is_childs && matches!(self.verdict(path), Ok(Err(_)))).then_some((path, now))
+        };
+        duty.earliest().into_iter().filter(|it| self.lives.may_be_childs(it.0)).filter_map(judge).collect()
+    }
+
+    fn verdict(&self, path: &Path) -> io::Result<Result<Proof, Deed>> {
+        if self.duty.is_begun { self.prove_again(path, 0..u64::MAX) } else { self.prove(path) }
     }
 
     /// Fails if going back would erase what another program has written.
     pub fn check(&self) -> Result<(), String> {
         let (mut at_stake, earliest) = (self.duty.rewritten(), self.duty.earliest());
         at_stake.extend(earliest.into_iter().filter(|it| !matches!(it.1, Was::File(..))).map(|it| it.0));
-        for path in at_stake {
+        for path in at_stake.into_iter().filter(|it| !self.childs_files.contains_key(it)) {
             let name = self.duty.wings.public(path);
-            let verdict =
-                if self.duty.is_begun { self.prove_again(path, 0..u64::MAX) } else { self.prove(path) };
+            let verdict = self.verdict(path);
             match (
                 verdict.map_err(|error| format!("{} cannot be read: {error}", name.display()))?,
                 &self.tally.missing,
@@ -91,7 +129,10 @@ impl<'a> Judge<'a> {
 
     /// To be called just before going back changes these bytes of whatever file has this name.
     pub fn check_again(&self, path: &Path, bytes: Range<u64>) -> io::Result<()> {
-        match if self.duty.is_trusted { return Ok(()) } else { self.prove_again(path, bytes)? } {
+        // A child's file has been emptied. The tally cannot tell how it is filled again, but that takes nothing from anyone.
+        let is_refilled = self.childs_files.contains_key(path) && bytes.end != u64::MAX;
+        match if self.duty.is_trusted || is_refilled { return Ok(()) } else { self.prove_again(path, bytes)? }
+        {
             Ok(_) => Ok(()),
             Err(deed) => Err(io::Error::other(format!("another program has {deed} it meanwhile"))),
         }

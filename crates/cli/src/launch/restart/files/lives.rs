@@ -16,7 +16,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 /// What the job has done to one file.
@@ -53,6 +53,8 @@ pub struct Lives<'a> {
     stamps: BTreeSet<(u64, SystemTime)>,
     /// The names under which the job has found another program's change.
     pub disturbed: BTreeSet<&'a Path>,
+    /// The names that children have replaced, and those to which the job has renamed any of them.
+    childrens: BTreeSet<PathBuf>,
 }
 
 fn modified(&Traits { modified: (seconds, nanoseconds), .. }: &Traits) -> SystemTime {
@@ -112,6 +114,11 @@ impl<'a> Lives<'a> {
         for record in &duty.records {
             if let Record::Childs(path, deed) = record {
                 childrens.insert(Path::new(path), *deed);
+                let path = duty.wings.private(path.as_ref());
+                if let ChildsDeed::Leaves(Trace::File(length, modified)) = *deed {
+                    lives.stamps.extend(lives.childrens.contains(&path).then_some((length, modified)));
+                }
+                lives.childrens.extend(deed.replaces().then_some(path));
             }
             let Some(path) = record.place().map(|it| it.path()) else { continue };
             match record {
@@ -140,6 +147,7 @@ impl<'a> Lives<'a> {
                     (life.was_vacated, life.may_be_gone) = (true, true);
                 }
                 Record::Renaming(_, to) => {
+                    lives.childrens.extend(lives.childrens.contains(path).then(|| to.into()));
                     let Some(&index) = lives.by_name.get(path).and_then(|it| it.last()) else { continue };
                     (lives.all[index].name, lives.all[index].may_be_gone) = (to.as_ref(), false);
                     lives.by_name.entry(to.as_ref()).or_default().push(index);
@@ -243,6 +251,18 @@ impl<'a> Lives<'a> {
         let life = &mut self.all[index];
         life.longest = life.longest.max(found.length);
         life
+    }
+
+    /// Whether a child may have filled what has this name.
+    pub fn may_be_childs(&self, path: &Path) -> bool {
+        self.childrens.contains(path)
+    }
+
+    /// Whether a file is as the job or a child has left it, or the job was writing to it, and has never found it otherwise.
+    pub fn is_familiar(&self, path: &Path, now: &Stamp) -> bool {
+        !self.disturbed.contains(path)
+            && (self.stamps.contains(&(now.length, now.modified))
+                || self.named(path, now.birth).next().is_some_and(|it| self.all[it].is_being_written))
     }
 
     /// Whether a file's length and times give no sign of another program since the job's last burst ended.

@@ -13,7 +13,7 @@ use super::pages::{data_in, read_padded};
 use super::survey::Duty;
 use super::uncopied::{self, Uncopied};
 use super::users::Users;
-use super::{birth_of, look, make_private_directory, may_pass, stash, traits};
+use super::{birth_of, look, make_private_directory, may_pass, stamp_of, stash, traits};
 use lockclock_protocol::restart::tally::PAGE_BYTES;
 use lockclock_protocol::restart::{Birth, Failure, OldBytes, Over, Place, Record, UndoLog, Was};
 use lockclock_sys::descriptor::passed_on;
@@ -48,6 +48,8 @@ pub struct Undoing<'a> {
     is_repeated: Cell<bool>,
     /// The new lock files that it has only emptied, since they may guard what waits in a wing.
     lock_files: RefCell<BTreeSet<PathBuf>>,
+    /// The children's files that it has emptied.
+    emptied: RefCell<BTreeSet<&'a Path>>,
 }
 
 impl<'a> Undoing<'a> {
@@ -66,6 +68,7 @@ impl<'a> Undoing<'a> {
             error: Cell::new(None),
             is_repeated: Cell::new(duty.is_begun),
             lock_files: RefCell::default(),
+            emptied: RefCell::default(),
         })
     }
 
@@ -107,6 +110,7 @@ impl<'a> Undoing<'a> {
         await_lease()?;
         stash::remove(&log.bins());
         self.earliest.keys().try_for_each(|path| put_back(path, &open_directory))?;
+        self.empty_childs_files(put_back)?;
         self.undo_links(put_back)?;
         self.undo_renames(put_back)?;
         self.fence(put_back, &Wanted::of(log))?;
@@ -157,6 +161,26 @@ impl<'a> Undoing<'a> {
         let (logged, mut seen) =
             (self.duty.records.iter().filter_map(Record::place).map(Place::path), BTreeSet::new());
         logged.filter(|&path| self.was_file(path) && seen.insert(path)).collect()
+    }
+
+    /// Moves aside the bytes of the job's files that children have filled. The files stay, since others may have them open.
+    fn empty_childs_files(&self, put_back: PutBack) -> Result<(), Failure> {
+        for (&path, found) in
+            self.judge.childs_files.iter().filter(|it| !self.emptied.borrow().contains(it.0))
+        {
+            put_back(path, &|path| lend(path, Access::READ_OK | Access::WRITE_OK))?;
+            put_back(path, &|path| self.aside.take_copy(path, &self.duty.wings))?;
+            put_back(path, &|path| {
+                let file = open_to_write(path, &self.owners)?;
+                let now = stamp_of(&file.metadata()?);
+                if (now.length, now.modified) != (found.length, found.modified) {
+                    return Err(io::Error::other("another program has written to it meanwhile"));
+                }
+                file.set_len(0)
+            })?;
+            self.emptied.borrow_mut().insert(path);
+        }
+        Ok(())
     }
 
     /// Leaves each file that the job has linked one name, since its names may have had different files.

@@ -210,7 +210,7 @@ impl Watcher<'_> {
             if self.given.iter().all(|it| it.number != number) {
                 self.note_use(child, number)?;
             }
-            self.recorder.lock().expect("a panic aborts").note_childs_descriptor(child, number);
+            self.log(|recorder| recorder.note_childs_descriptor(child, number))?;
         }
         Ok(())
     }

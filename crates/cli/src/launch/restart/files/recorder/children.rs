@@ -73,15 +73,24 @@ impl Recorder {
         self.take_records()
     }
 
-    /// For a descriptor with which a child begins.
-    pub fn note_childs_descriptor(&mut self, child: u32, number: RawFd) {
+    /// For a descriptor with which a child begins. A file that is its output counts as if it had made that, but for a log.
+    pub fn note_childs_descriptor(&mut self, child: u32, number: RawFd) -> Vec<Record> {
         let may_write = |flags| flags & libc::O_ACCMODE != libc::O_RDONLY && flags & libc::O_CLOEXEC == 0;
         if let Ok(path) = std::fs::read_link(format!("/proc/{child}/fd/{number}"))
             && self.known.contains_key(&path)
-            && sight::flags_of(child, number).is_some_and(may_write)
+            && let Some(flags) = sight::flags_of(child, number).filter(|&it| may_write(it))
         {
             self.note_exposure(&path);
+            if number <= libc::STDERR_FILENO && flags & libc::O_APPEND == 0 {
+                return self.prepare_childs_changes(
+                    child,
+                    child,
+                    [].iter(),
+                    vec![(ChildsDeed::Replaces, path)],
+                );
+            }
         }
+        Vec::new()
     }
 
     /// Asks for a checkpoint if the job has read or written what a child may change, since going back would find that changed.
