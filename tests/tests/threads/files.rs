@@ -123,3 +123,10 @@ fn the_jobs_output_can_be_opened_by_its_name() {
         }
     }
 }
+
+#[test]
+fn a_lock_that_is_given_up_by_closing_its_file_hands_over_memory() {
+    let ways = ["close", "fclose", "open_file", "duplicate", "dup2", "record", "foreign", "foreign_fclose"];
+    let program = Program::new("unlocking_close.c");
+    ["--on-failure stop", "--on-failure restart"].iter().for_each(|mode| program.agrees(mode, &ways));
+}

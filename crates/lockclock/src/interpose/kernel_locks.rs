@@ -58,24 +58,35 @@ pub fn after_taking() {
     synchronise(|| Call::Alive(runtime::welcome().worker));
 }
 
-/// To be told of a descriptor by which a file may be about to be locked.
+/// To be told of a descriptor by which a rank may be about to lock a file.
 pub fn note_descriptor(file: c_int) {
-    if let Ok(file) = usize::try_from(file) {
-        HAS_LOCKED[file.min(HAS_LOCKED.len() - 1)].store(true, Relaxed);
-    }
     if !runtime::joined() || has_other_ranks() {
-        locked_files::insert(file);
+        note_lock(file);
     }
 }
 
-/// To be called before a descriptor is closed, which may give up a lock that any descriptor of its file has taken.
-pub fn before_close(descriptor: c_int) {
-    let Ok(file) = usize::try_from(descriptor) else { return };
+/// The same for anyone who will ask whether a close [may unlock](may_unlock).
+pub fn note_lock(file: c_int) {
+    if let Ok(file) = usize::try_from(file) {
+        HAS_LOCKED[file.min(HAS_LOCKED.len() - 1)].store(true, Relaxed);
+    }
+    locked_files::insert(file);
+}
+
+/// Whether a descriptor that is about to be closed may give up a lock that any descriptor of its file has taken, and that `matters`.
+pub fn may_unlock(descriptor: c_int, matters: impl Fn() -> bool) -> bool {
+    let Ok(file) = usize::try_from(descriptor) else { return false };
     let last = HAS_LOCKED.len() - 1;
-    if HAS_LOCKED[file.min(last)].load(Relaxed) && order_memory() {
+    if HAS_LOCKED[file.min(last)].load(Relaxed) && matters() {
         HAS_LOCKED[file.min(last)].store(file >= last, Relaxed);
-        before_giving();
-    } else if !locked_files::is_empty() && order_memory() && locked_files::may_contain(descriptor) {
+        return true;
+    }
+    !locked_files::is_empty() && matters() && locked_files::may_contain(descriptor)
+}
+
+/// To be called before a rank's descriptor is closed.
+pub fn before_close(descriptor: c_int) {
+    if may_unlock(descriptor, order_memory) {
         before_giving();
     }
 }

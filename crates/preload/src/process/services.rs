@@ -77,8 +77,10 @@ fn serve_as_it_is(call: SystemCall) -> Emulated {
             .or_else(|| first_to_make(call, |service| serve(service, call)))
             .or_else(|| make_here(call))
     };
-    channels::with_other_lockers(call, |call| {
-        signs::around(call, |call| open_file_locks::across_machines(call, make))
+    channels::with_file_locks(call, |call| {
+        channels::with_other_lockers(call, |call| {
+            signs::around(call, |call| open_file_locks::across_machines(call, make))
+        })
     })
 }
 

@@ -137,6 +137,8 @@ interposers! {
     };
     fn [fclose](stream: Stream) -> c_int as real => {
         if streams::is_foreign(stream) {
+            // Only its owner knows whether this ends a pipe, or gives up a lock.
+            crate::synchronisation::publish_in_passing();
             record_locks::before_close(libc::fileno(stream));
         } else if kernel_locks::order_memory() {
             kernel_locks::before_close(privately(|| libc::fileno(stream)));

@@ -1,20 +1,24 @@
-//! Threads may hand work over through a pipe, a socket, an `eventfd` or a signal, and leave the data in memory. So
+//! Threads may hand work over through a pipe, a socket, an `eventfd`, a signal or a file's lock, and leave the data in memory. So
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
-use crate::base::context::is_alone;
+use crate::base::context::{MAIN, is_alone, me};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::Deed;
 use crate::remote::descriptors::{is_channel, regular};
 use crate::services::mappings::outsiders;
-use crate::synchronisation::publish_in_passing;
+use crate::synchronisation::{publish_in_passing, refresh};
 use libc::*;
+use lockclock::interpose::kernel_locks;
+use lockclock::runtime;
 
-/// Whether it may both tell and hear, at a lock, a semaphore or a queue that the kernel keeps. Unlike other record locks, those of an
-/// open file keep one program's threads apart.
+/// Whether it may both tell and hear, at a lock, a semaphore or a queue that the kernel keeps, and is made where its descriptor is.
 fn is_meeting(call: SystemCall) -> bool {
-    let is_processes =
-        || call.number == SYS_fcntl && [F_SETLK, F_SETLKW].contains(&(call.arguments[1] as c_int));
-    call.deed() == Deed::Meet || call.deed() == Deed::Lock && !is_processes()
+    call.deed() == Deed::Meet || call.deed() == Deed::Lock && !is_on_programs_lock(call)
+}
+
+/// Such a lock is the whole program's, but keeps out a thread that asks for an open file's.
+fn is_on_programs_lock(call: SystemCall) -> bool {
+    call.number == SYS_fcntl && [F_SETLK, F_SETLKW].contains(&(call.arguments[1] as c_int))
 }
 
 /// The descriptor through which it tells something, if that is a channel.
@@ -71,7 +75,7 @@ pub fn lasts(call: SystemCall) -> bool {
     matches!(call.deed(), AwaitEvent | Sleep | Wait | Receive | Read { is_positioned: false })
 }
 
-/// To be told of a call that is made here. True if it must be followed by a [refresh](crate::synchronisation::refresh).
+/// To be told of a call that is made here. True if it must be followed by a [`refresh`].
 pub fn before(call: SystemCall) -> bool {
     if is_alone() {
         return false;
@@ -86,6 +90,34 @@ pub fn before_foreign(call: SystemCall) {
     if mouth(call).is_some_and(|descriptor| descriptor > STDERR_FILENO) || is_meeting(call) {
         publish_in_passing();
     }
+}
+
+/// To be told of each call in the process that has its descriptor. Any thread may later close that.
+pub fn note_lock(call: SystemCall) {
+    if call.deed() == Deed::Lock {
+        runtime::on_private_stack(move || kernel_locks::note_lock(call.arguments[0] as c_int));
+    }
+}
+
+/// Has `make` make a call, and hands memory over if it may give up or take a file's lock without being a [meeting](is_meeting).
+pub fn with_file_locks(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
+    note_lock(call);
+    // Only `main` knows whether a standard descriptor's file has been locked.
+    let may_unlock = |descriptor| {
+        (0..=STDERR_FILENO).contains(&descriptor) && me() != MAIN
+            || runtime::on_private_stack(move || kernel_locks::may_unlock(descriptor, || true))
+    };
+    if is_alone() {
+        return make(call);
+    } else if is_on_programs_lock(call) {
+        publish_in_passing();
+        let result = make(call).unwrap_or_else(|| call.make_staged());
+        refresh();
+        return Some(result);
+    } else if call.ended().is_some_and(may_unlock) {
+        publish_in_passing();
+    }
+    make(call)
 }
 
 /// Has `make` make a call. If that locks or unlocks a file, its mappings are kept in step with other programs'.

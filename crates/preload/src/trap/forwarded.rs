@@ -140,6 +140,7 @@ impl Rpc {
         let result = unsafe {
             coherence::make(SystemCall::new(call.number, call.arguments), |it| {
                 crate::services::output::real_file::before_call_here(it);
+                super::channels::note_lock(it);
                 remote::interruptibly(|| it.make())
             })
             .inspect(|&filled| bulk.set_len(bulk.len() + filled.min(room)))

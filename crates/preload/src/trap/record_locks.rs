@@ -56,6 +56,8 @@ pub fn before_close(descriptor: c_int) {
     let file = opened.trail.identity;
     parked::note_closed(file);
     if may_be_listed && LOCKED.glance_at(|files| files.contains(&file)) {
+        // Another thread may have taken them, so this one's process need not know of any.
+        crate::synchronisation::publish_in_passing();
         LOCKED.with(|files| {
             files.retain(|other| *other != file);
             remote::ask(MAIN, close_stand_ins, file);
