@@ -20,6 +20,8 @@ mod looks;
 mod mapped_inputs;
 #[path = "revival/pauses.rs"]
 mod pauses;
+#[path = "revival/progress_files.rs"]
+mod progress_files;
 #[path = "revival/queues.rs"]
 mod queues;
 #[path = "revival/random_writes.rs"]

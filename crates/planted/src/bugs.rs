@@ -308,6 +308,10 @@ pub enum Bug {
     EveryOverwriteRaces,
     /// A page's sum begins again at each cut, so what another program wrote before that is not noticed.
     CutForgivesAll,
+    /// A byte of a page that threads have raced for may have any value that the job has ever written there.
+    OverwrittenByteMayReturn,
+    /// What racing calls have found there is not judged, but only what is there at the end.
+    OnlyLastBytesJudged,
     /// A file's length is left to the sums of its pages, which cannot see zeroes.
     LengthUnchecked,
     /// A commit empties the undo log, though the workers have changed files since they were let go.

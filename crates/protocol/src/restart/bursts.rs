@@ -59,6 +59,8 @@ pub struct BurstEnd {
     pub place: Place,
     /// The file after its last call.
     pub left: Stamp,
+    /// The most bytes that its calls can have given the file. Another burst may have found those, before a cut.
+    pub longest: u64,
 }
 
 /// A file that has one machine's entries for one file system.

@@ -45,6 +45,8 @@ catches! {
     write_under_way: WriteUnderWayCounted by a_job_that_is_alone_is_always_explained saying "a lone job is stopped",
     overwrites: EveryOverwriteRaces by nor_one_that_brings_back_what_the_job_had_written_before saying "a rival is missed",
     forgiving_cut: CutForgivesAll by nor_is_one_that_the_job_has_since_written_over_or_cut_off saying "a rival is missed",
+    returning_byte: OverwrittenByteMayReturn by but_no_rivals_byte_among_or_after_them saying "a rival is missed",
+    last_bytes: OnlyLastBytesJudged by but_no_rivals_byte_among_or_after_them saying "a rival is missed",
     unchecked_length: LengthUnchecked by nor_a_length_that_differs_only_by_zeroes saying "a rival is missed",
     idle_owner: IdleNodeKeepsSavedPage by a_node_that_falls_idle_sends_home_the_pages_that_it_took_over,
     seated_bytes: SeatKeepsPublishedBytes by what_a_team_on_one_node_has_published_outlives_that_node,

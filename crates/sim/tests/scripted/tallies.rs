@@ -104,6 +104,10 @@ impl Model {
         self.time += 1;
         let id = self.time;
         self.enter(id, Entry::Begun(id, Call { burst: 0, begun: id, kind, bytes: bytes.clone(), parts }));
+        if Contents::are_entered(kind, &bytes, length) {
+            let old = read(&self.file, start..bytes.end.min(PAGE_BYTES));
+            self.enter(id, Entry::Contents(id, Contents::new(&old, &new)));
+        }
         if let Act::Append(own) | Act::Store(_, own) = act {
             self.enter(id, Entry::Bytes(id, own.clone().into()));
         }
@@ -197,6 +201,29 @@ impl Model {
                 _ => {}
             }
         }
+    }
+
+    /// Threads empty the file and write a line to it, with no lock.
+    fn rewrite(&mut self, rounds: u64, are_equal: bool, dies: bool) {
+        for round in 1..=rounds {
+            let count = self.dice.roll(2..=8);
+            let mut act = |_| match self.dice.roll(0..=2000) {
+                ..1000 => Act::Cut(0),
+                shot => Act::Write(
+                    0,
+                    format!("shot {} is done\n", if are_equal { 7 } else { shot - 1000 }).into(),
+                ),
+            };
+            let acts = Vec::from_iter((0..count).map(&mut act));
+            self.make(&acts, dies && round == rounds);
+        }
+    }
+
+    fn with_short_file(seed: u64) -> Self {
+        let mut model = Self::new(seed);
+        model.then.truncate(30);
+        model.file = model.then.clone();
+        model
     }
 
     fn is_explained(&self, caches: Caches) -> bool {
@@ -296,6 +323,15 @@ pub fn writers_that_race_for_the_same_bytes_are_explained() {
 }
 
 #[test]
+fn so_are_any_number_that_rewrite_a_short_file() {
+    for seed in 0..SEEDS / 4 {
+        let mut model = Model::with_short_file(seed);
+        model.rewrite(40, seed % 2 == 0, true);
+        assert!(model.is_explained(Caches::Kept), "a lone job is stopped, with seed {seed}");
+    }
+}
+
+#[test]
 fn so_are_equal_lines_at_a_shared_offset_whichever_is_given_the_first_place() {
     let mut model = Model::new(0);
     (model.then, model.file) = Default::default();
@@ -309,6 +345,20 @@ fn so_are_equal_lines_at_a_shared_offset_whichever_is_given_the_first_place() {
         model.enter(id, Entry::Ended(id, 9, Outcome::Displaced { length }));
     }
     assert!(model.is_explained(Caches::Kept));
+}
+
+/// The rival's byte is one that the job had written there itself, but that none of its later calls writes.
+#[test]
+pub fn but_no_rivals_byte_among_or_after_them() {
+    for seed in 0..SEEDS / 4 {
+        let mut model = Model::with_short_file(seed);
+        model.rewrite(20, false, false);
+        model.make(&[Act::Write(0, b"shot a".into()), Act::Write(0, b"shot b".into())], false);
+        model.make(&[Act::Write(0, b"shot c".into()), Act::Write(0, b"shot d".into())], false);
+        model.file[5] = b'a';
+        model.rewrite(seed % 2 * 20, false, true);
+        assert!(!model.is_explained(Caches::Kept), "a rival is missed, with seed {seed}");
+    }
 }
 
 #[test]
@@ -335,6 +385,6 @@ fn a_tally_is_read_up_to_its_first_frame_that_is_not_whole() {
     model.make(&[Act::Cut(1), Act::Cut(2)], false);
     let tally = &model.tallies[0];
     let counts = Vec::from_iter((0..=tally.len()).map(|length| Entry::all_in(&tally[..length]).count()));
-    assert!(counts.is_sorted() && counts.ends_with(&[1, 2]), "{counts:?}");
-    assert_eq!(Entry::all_in(&[&tally[..], &tally[..]].concat()).count(), 2);
+    assert!(counts.is_sorted() && counts.ends_with(&[2, 3]), "{counts:?}");
+    assert_eq!(Entry::all_in(&[&tally[..], &tally[..]].concat()).count(), 3);
 }

@@ -2,7 +2,7 @@
 
 use super::placing::{place, window};
 use super::sums::{MOST_DOUBTS, can_make, part_of, shifted, sum};
-use super::{Deed, Kind, Outcome, PAGE_BYTES, Part};
+use super::{Deed, Kind, Outcome, PAGE_BYTES, Part, bytewise};
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -21,6 +21,8 @@ pub enum Proof {
     Torn,
     /// They do with only some of those that have raced for the same bytes.
     Race,
+    /// They have raced, but their [contents](super::Contents) explain each byte that any has found, and each that is there now.
+    Bytewise,
     /// Those do that no cut has undone. One has taken away writes whose places can no longer be found.
     SinceCut,
     /// Those up to some moment do, and the rest were lost with the machine's cache.
@@ -164,6 +166,15 @@ fn add_up_without_cuts(changes: &[Change], then: &[u8], now: &[u8]) -> bool {
     })
 }
 
+/// Whether all have their contents and known places, and those explain the first page.
+fn explain_each_byte(changes: &[Change], then: &[u8], now: &[u8]) -> bool {
+    let calls = changes.iter().map(|it| {
+        let is_whole = it.site == Site::Entered && it.deed.end.is_none_or(|end| end.1 == Outcome::Whole);
+        Some((it.deed, it.deed.contents.as_ref().filter(|_| is_whole)?))
+    });
+    calls.collect::<Option<Vec<_>>>().is_some_and(|calls| bytewise::explain(&calls, then, now))
+}
+
 /// Whether they had added that at some moment.
 fn have_added_up(changes: &[Change], mut wanted: u32) -> bool {
     let mut open = Vec::<&Change>::new();
@@ -252,6 +263,7 @@ impl Account {
         let is_missing = self.missing.overlaps(&bytes);
         planted::bug!(CutForgivesAll => let is_missing = true);
         add_up(&changes, wanted, now)
+            .or_else(|| (page == 0 && explain_each_byte(&changes, then, now)).then_some(Proof::Bytewise))
             .or_else(over_old_bytes)
             .or_else(|| (is_missing && add_up_without_cuts(&changes, then, now)).then_some(Proof::SinceCut))
             .or_else(|| {

@@ -8,6 +8,7 @@
 //! even if the job has since written over it. An [`Account`] gives a [`Proof`] for each page, or none.
 
 mod account;
+mod bytewise;
 mod placing;
 mod sums;
 
@@ -80,6 +81,31 @@ impl Call {
 /// Where a write's bytes have been found, and its parts there.
 pub type Placed = (Range<u64>, Vec<Part>);
 
+/// The very bytes of a short call at the start of a file. Threads often rewrite such a file with no lock, in more ways than a sum can forgive.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    /// As they were, from the call's start on. Any further ones were zeroes.
+    pub old: ByteBuf,
+    /// And as they are to be.
+    pub new: ByteBuf,
+}
+
+impl Contents {
+    /// Whether they are entered for such a call, on a file of this `length`. Databases write whole pages, and pay nothing.
+    pub fn are_entered(kind: Kind, bytes: &Range<u64>, length: u64) -> bool {
+        match kind {
+            Kind::Write => bytes.end < PAGE_BYTES,
+            Kind::Cut => bytes.start < PAGE_BYTES && length < PAGE_BYTES,
+            Kind::Append | Kind::Stores | Kind::Blank { .. } | Kind::Extend => false,
+        }
+    }
+
+    /// Leaves out the zeroes at their ends.
+    pub fn new(old: &[u8], new: &[u8]) -> Self {
+        Self { old: bytewise::trimmed(old).to_vec().into(), new: bytewise::trimmed(new).to_vec().into() }
+    }
+}
+
 /// What a call has done.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -113,6 +139,8 @@ pub enum Entry {
     Ended(u64, Time, Outcome),
     /// It was displaced, and its bytes then lay just before its descriptor's offset. They may have been another's equal ones.
     Seen(u64, Placed),
+    /// Its old and new bytes, which stay.
+    Contents(u64, Contents),
 }
 
 /// All that is known of one call.
@@ -128,6 +156,8 @@ pub struct Deed {
     pub bytes: Option<ByteBuf>,
     /// As in [`Entry::Seen`].
     pub seen: Option<Placed>,
+    /// As in [`Entry::Contents`].
+    pub contents: Option<Contents>,
 }
 
 /// A frame begins with the length of its entry, and a checksum.
@@ -155,7 +185,7 @@ impl Entry {
     pub fn time(&self) -> Option<Time> {
         match self {
             Self::Begun(_, Call { begun: time, .. }) | Self::Ended(_, time, _) => Some(*time),
-            Self::Bytes(..) | Self::Seen(..) => None,
+            Self::Bytes(..) | Self::Seen(..) | Self::Contents(..) => None,
         }
     }
 
@@ -180,10 +210,12 @@ impl Deed {
         for (clock, entry) in entries {
             match entry {
                 Entry::Begun(id, call) => {
-                    _ = deeds.insert(id, Self { call, clock, end: None, bytes: None, seen: None })
+                    _ = deeds
+                        .insert(id, Self { call, clock, end: None, bytes: None, seen: None, contents: None })
                 }
                 Entry::Bytes(id, bytes) => _ = deeds.entry(id).and_modify(|it| it.bytes = Some(bytes)),
                 Entry::Seen(id, seen) => _ = deeds.entry(id).and_modify(|it| it.seen = Some(seen)),
+                Entry::Contents(id, all) => _ = deeds.entry(id).and_modify(|it| it.contents = Some(all)),
                 Entry::Ended(id, time, outcome) => {
                     deeds.entry(id).and_modify(|it| (it.end, it.bytes) = (Some((time, outcome)), None));
                 }

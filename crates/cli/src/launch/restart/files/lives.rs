@@ -103,7 +103,7 @@ impl<'a> Lives<'a> {
         let (mut lives, mut named, mut ends) = (Self::default(), BTreeSet::new(), BTreeMap::new());
         for record in &duty.records {
             if let Record::Wrote(end) = record {
-                ends.insert(end.id, end.left);
+                ends.insert(end.id, (end.left, end.longest));
             } else if let Some(folder) = record.place().and_then(|it| it.path().parent()) {
                 let device =
                     || folder.ancestors().find_map(|it| it.metadata().ok()).filter(|_| is_posix(folder));
@@ -159,9 +159,9 @@ impl<'a> Lives<'a> {
                     let (life, left) = (lives.sight(path, &burst.found), ends.get(&burst.id));
                     life.bursts.push(burst);
                     life.is_being_written |= left.is_none();
-                    if let Some(left) = left {
+                    if let Some((left, longest)) = left {
                         (life.latest, life.longest) =
-                            (life.latest.max(left.changed), life.longest.max(left.length));
+                            (life.latest.max(left.changed), life.longest.max(*longest));
                         lives.stamps.insert((left.length, left.modified));
                     }
                 }

@@ -3,7 +3,7 @@
 use super::pages::{data_in, fill_padded, runs_of};
 use super::tallies::Sheet;
 use lockclock_protocol::restart::Stamp;
-use lockclock_protocol::restart::tally::{Call, Entry, Kind, Outcome, PAGE_BYTES, Part, sums};
+use lockclock_protocol::restart::tally::{Call, Contents, Entry, Kind, Outcome, PAGE_BYTES, Part, sums};
 use lockclock_sys::warden::{Ending, Source, Writer};
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
@@ -53,8 +53,13 @@ fn open(path: &Path) -> io::Result<File> {
     open(OFlags::NOATIME).or_else(|_| open(OFlags::empty()))
 }
 
-/// Gives `note` the sum of each page's part of some bytes. It reads whole pages.
+/// Gives `note` the sum of each page's part of some bytes.
 fn sum_pages(file: &File, bytes: Range<u64>, mut note: impl FnMut(u64, u32)) -> io::Result<()> {
+    read_steps(file, bytes, |start, own| sums(start, own).for_each(|(page, sum)| note(page, sum)))
+}
+
+/// Gives `note` one run of some bytes after another, each with its offset. It reads whole pages.
+fn read_steps(file: &File, bytes: Range<u64>, mut note: impl FnMut(u64, &[u8])) -> io::Result<()> {
     let mut buffer = Vec::new();
     for step in steps(bytes) {
         let first = step.start - step.start % PAGE_BYTES;
@@ -67,8 +72,7 @@ fn sum_pages(file: &File, bytes: Range<u64>, mut note: impl FnMut(u64, u32)) -> 
             }
             outcome => outcome?,
         }
-        let own = &buffer[(step.start - first) as usize..(step.end - first) as usize];
-        sums(step.start, own).for_each(|(page, sum)| note(page, sum));
+        note(step.start, &buffer[(step.start - first) as usize..(step.end - first) as usize]);
     }
     Ok(())
 }
@@ -130,6 +134,7 @@ impl Slip {
                 .unwrap_or_else(|error| tracing::debug!("{error}"));
         }
         let (mut parts, mut own_bytes) = (BTreeMap::new(), None);
+        let has_contents = Contents::are_entered(self.kind, &self.bytes, self.found.length);
         let new = match writer.source {
             Source::Memory(_, Some(sums)) if !self.is_contended => {
                 parts.extend((self.bytes.start / PAGE_BYTES..).zip(sums).map(|(page, it)| (page, [0, it])));
@@ -146,17 +151,26 @@ impl Slip {
             _ => None,
         };
         match (new, &own_bytes) {
-            (Some(new), _) => own_bytes = self.sum_new(new, &mut parts)?,
+            (Some(new), _) => own_bytes = self.sum_new(new, has_contents, &mut parts)?,
             (_, Some(changes)) => {
                 parts.extend(sums(self.bytes.start, changes).map(|(page, it)| (page, [0, it])))
             }
             _ => {}
         }
         let is_of_stores = self.kind == Kind::Stores;
-        self.sum_old(|page, old| {
-            let [its, new] = parts.entry(page).or_default();
-            (*its, *new) = (old, if is_of_stores { *new ^ old } else { *new });
+        let mut old_bytes = Vec::new();
+        self.read_old(|start, bytes| {
+            if has_contents && start == self.bytes.start {
+                old_bytes = bytes[..bytes.len().min((PAGE_BYTES - start) as usize)].into();
+            }
+            for (page, old) in sums(start, bytes) {
+                let [its, new] = parts.entry(page).or_default();
+                (*its, *new) = (old, if is_of_stores { *new ^ old } else { *new });
+            }
         })?;
+        let contents =
+            has_contents.then(|| Contents::new(&old_bytes, own_bytes.as_deref().unwrap_or_default()));
+        let own_bytes = own_bytes.filter(|_| self.is_contended || is_of_stores);
         if parts.len() > MOST_PAGES {
             return Err(ErrorKind::FileTooLarge.into());
         }
@@ -165,8 +179,8 @@ impl Slip {
         let (burst, kind, bytes) = (self.burst, self.kind, self.bytes.clone());
         let call = self.call.insert(Call { burst, begun: writer.time, kind, bytes, parts: parts.collect() });
         let begun = Entry::Begun(self.id, call.clone());
-        Ok(self
-            .add([begun].into_iter().chain(own_bytes.map(|it| Entry::Bytes(self.id, it.into()))).collect()))
+        let entries = [begun].into_iter().chain(contents.map(|it| Entry::Contents(self.id, it)));
+        Ok(self.add(entries.chain(own_bytes.map(|it| Entry::Bytes(self.id, it.into()))).collect()))
     }
 
     /// A client's cache may have old bytes. And of a page that it has, it sends the whole, over what other machines have written there.
@@ -179,14 +193,15 @@ impl Slip {
         Ok(file)
     }
 
-    /// Also finds how many bytes there are, and gives those if it is contended.
+    /// Also finds how many bytes there are, and gives those if it is contended or `has_contents`.
     fn sum_new(
         &mut self,
         mut new: NewBytes,
+        has_contents: bool,
         parts: &mut BTreeMap<u64, [u32; 2]>,
     ) -> io::Result<Option<Vec<u8>>> {
         let mut buffer = vec![0; STEP_BYTES.min(self.bytes.end - self.bytes.start) as usize];
-        let mut all = self.is_contended.then(Vec::new);
+        let mut all = (self.is_contended || has_contents).then(Vec::new);
         for step in steps(self.bytes.clone()) {
             let count = new(&mut buffer[..(step.end - step.start) as usize])?;
             parts.extend(sums(step.start, &buffer[..count]).map(|(page, it)| (page, [0, it])));
@@ -200,7 +215,7 @@ impl Slip {
         Ok(all)
     }
 
-    fn sum_old(&self, mut note: impl FnMut(u64, u32)) -> io::Result<()> {
+    fn read_old(&self, mut note: impl FnMut(u64, &[u8])) -> io::Result<()> {
         let Range { start, end } = self.bytes;
         let is_beyond = self.found.length <= start;
         if matches!(self.kind, Kind::Append | Kind::Extend) || is_beyond && self.is_local {
@@ -212,7 +227,7 @@ impl Slip {
             file => file?,
         };
         if matches!(self.kind, Kind::Write | Kind::Stores) && self.is_local {
-            return sum_pages(&file, start..end.min(self.found.length.next_multiple_of(PAGE_BYTES)), note);
+            return read_steps(&file, start..end.min(self.found.length.next_multiple_of(PAGE_BYTES)), note);
         }
         // Others may reach far beyond the file's end, or over vast holes.
         let end = end.min(file.metadata()?.len().next_multiple_of(PAGE_BYTES));
@@ -221,7 +236,7 @@ impl Slip {
         } else {
             Vec::from_iter(Some(start..end))
         };
-        all.into_iter().try_for_each(|it| sum_pages(&file, it, &mut note))
+        all.into_iter().try_for_each(|it| read_steps(&file, it, &mut note))
     }
 
     /// Enters how the call has ended, if that is known. Gives the entry if the log must take it instead.

@@ -34,6 +34,8 @@ pub struct Call {
     pub found: Stamp,
     pub writes: bool,
     pub is_synced: bool,
+    /// Where its bytes are to end, if that is known. Another call may cut them off before its outcome is taken.
+    pub reach: u64,
 }
 
 /// Those whose ends have yet to be recorded.
@@ -58,6 +60,8 @@ struct Open {
     id: u64,
     place: Place,
     writes: bool,
+    /// As in [`BurstEnd`].
+    longest: u64,
     /// The file after the last call, and when that was told. None while a call is under way.
     left: Option<(Stamp, Instant)>,
     /// When it began, if that was because the file had changed.
@@ -67,7 +71,8 @@ struct Open {
 impl Open {
     /// Nothing, if the outcome of its last call is unknown.
     fn end(self) -> Option<Record> {
-        Some(Record::Wrote(Box::new(BurstEnd { id: self.id, place: self.place, left: self.left?.0 })))
+        let Self { id, place, longest, .. } = self;
+        Some(Record::Wrote(Box::new(BurstEnd { id, place, left: self.left?.0, longest })))
     }
 
     fn is_disturbed(&self, found: &Stamp) -> bool {
@@ -102,13 +107,13 @@ impl Bursts {
             self.open.remove(&(call.thread, birth));
         }
         if let Some(open) = self.open.get_mut(&key).filter(|_| goes_on && guards.is_empty()) {
-            open.left = None;
+            (open.left, open.longest) = (None, open.longest.max(call.reach));
             return (open.id, Vec::new());
         }
-        let (id, last, Call { place, found, writes, is_synced, .. }) =
+        let (id, last, Call { place, found, writes, is_synced, reach: longest, .. }) =
             (new_id(warden), self.open.remove(&key), call);
         let disturbed_at = last.as_ref().is_some_and(|it| it.is_disturbed(&found)).then(Instant::now);
-        self.open.insert(key, Open { id, place: place.clone(), writes, left: None, disturbed_at });
+        self.open.insert(key, Open { id, place: place.clone(), writes, longest, left: None, disturbed_at });
         let burst = Burst { id, place, found, writes, is_synced, guards };
         (id, last.and_then(Open::end).into_iter().chain([Record::Writing(Box::new(burst))]).collect())
     }
@@ -141,7 +146,9 @@ impl Bursts {
         let by_name = || sight(open.place.path()).filter(|it| it.birth == birth);
         let told = |Outcome { length, modified, changed }| Stamp { birth, length, modified, changed };
         match outcome.map(told).or_else(by_name) {
-            Some(left) => open.left = Some((left, Instant::now())),
+            Some(left) => {
+                (open.left, open.longest) = (Some((left, Instant::now())), open.longest.max(left.length))
+            }
             None => _ = self.open.remove(&(thread, birth)),
         }
     }

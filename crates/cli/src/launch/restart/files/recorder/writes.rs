@@ -105,7 +105,8 @@ impl Recorder {
                 let (place, is_local) = (known.place.clone(), known.is_local);
                 let (thread, lock_requests) = ((pid, writer.thread), writer.lock_requests);
                 let is_synced = self.stashes.data.is_some() && is_local && !self.has_made(&path, &found);
-                let call = Call { thread, lock_requests, place, found, writes, is_synced };
+                let reach = if let Source::Memory(..) = writer.source { bytes.end } else { 0 };
+                let call = Call { thread, lock_requests, place, found, writes, is_synced, reach };
                 let (burst, records) = self.bursts.prepare(warden, call);
                 slip = work.map(|(kind, bytes)| {
                     let (tallies, spot) = (&mut self.writes.tallies, mount.map(|it| (&*path, it)));

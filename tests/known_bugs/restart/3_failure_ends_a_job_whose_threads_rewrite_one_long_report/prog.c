@@ -3,7 +3,7 @@
 static void report(int shot) {
     FILE *file = fopen("progress", "w");
     NEED(file);
-    fprintf(file, "shot %d is done\n", shot);
+    for (int line = 0; line < 400; line++) fprintf(file, "trace %d of shot %d is done\n", line, shot);
     fclose(file);
 }
 
