@@ -4,4 +4,4 @@
 - **Showed as** an error of 189 to 607%, where one machine had 0.15% at most, and nothing was said.
 - **Cause.** Two nodes' diffs of one word are merged byte by byte.
 - **Fix.** The merge proves the race, names the variable and stops the job ([2540](../2540-finding-races-as-diffs-are-merged.md)).
-- **Test.** `tests/tests/threads/races.rs`, and the stories of `crates/sim/tests/scripted/data_races.rs`.
+- **Test.** `tests/tests/races.rs`, and the stories of `crates/sim/tests/scripted/data_races.rs`.

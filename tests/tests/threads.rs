@@ -28,8 +28,6 @@ mod memory;
 mod one_process;
 #[path = "threads/output_file.rs"]
 mod output_file;
-#[path = "threads/races.rs"]
-mod races;
 #[path = "threads/rebuilt.rs"]
 mod rebuilt;
 #[path = "threads/refused_calls.rs"]
