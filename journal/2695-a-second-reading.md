@@ -15,6 +15,9 @@ A deleted test covered deleted code, or a program that no longer compiles. A cas
 | A child that changes the job's input or link; two open sections that add to one word | Those jobs went on, and now stop or need `--repair` | Left, with upgrade steps |
 | The independent check's blackouts | They give `--print-from` at once | Left. `disk::readers` has the plain `--resume` |
 
+The model of the tally first gave a rival the digit 1, and missed it at one seed. That rival now writes a letter. The job's own racing lines put digits in that very place, so the first test could demand what LIMITS.md excepts.
+The second is the test of two planted bugs. That seed was not traced.
+
 ## Native outcomes
 
 The test is that some native run gives the same files and output.
