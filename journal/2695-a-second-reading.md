@@ -41,5 +41,5 @@ These have no case:
 - A rank's `exit_group` in assembly. It lost no write in about thirty jobs, of five programs in several modes, so the clause may be stale.
 - Monotonic clocks that differ by half a round trip, and the texts of `getnetgrent` and `openblas_get_config`.
 - The three other kinds of code that TRUST.md does not check.
-- Two children with one id on a busy machine, and a child's `flock` on NFS with `nolock`.
+- A child's `flock` on NFS with `nolock`.
 - A store to a mapped file within one tick of the job's own write.
