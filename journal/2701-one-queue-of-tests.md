@@ -16,6 +16,20 @@ CI took 47 to 65 minutes for about 12 minutes of work on 32 cores. Stages and 31
 
 The first run of the queue died at test 2,072 of 3,569, when other builds filled the disk. The three failures before that were of the same cause.
 
+## Under overload
+
+A whole run from a fresh clone took 1,091 s at a load of 110 to 150, and its tests 10,072 core-seconds. Seven failed:
+
+| Tests | Cause | What changed |
+|---|---|---|
+| Five of races, in the repeat under `auto` | Only `release` looks for races | They are a suite of their own, with no repeat |
+| `ranks_in_c_weather_them_and_leave_one_by_one`, both ways | They were at four fifths of their steps after 300 s. Their costs had been measured under load, and so gave them half a core each, while all the storms began together | A long job under faults counts as four cores at least |
+
+**So the longest storm still fails on a machine with over four times its cores' load.** It passed at about three times, in 244 s. The likeliest cause is that workers run ten steps nicer than their node, and so than every compiler beside them. That was not proved or changed.
+
+The table also shows what a change costs. `threads_that_still_sync_do_not_undo_the_last_stores_before_exit` went from 26 s to 546 s under load with [the write-back before each wait](2660-a-mapping-skips-work-only-on-proof.md):
+its program sleeps for no time after each of 4,096 stores, beside threads that sync without end. That slowness is left.
+
 ## Thin LTO
 
 `make product` took 253 s on four cores with thin LTO and eight units, and 449 to 485 s on 32 cores with fat LTO. Five alternate runs on 32 quiet cores, of `d0c2060c` with fat and `e45bfee0` with thin:

@@ -396,3 +396,39 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [The four tests that had been loosened](2300-the-loosened-tests.md)
 - [Release 0.4.0: what it costs, and how it was checked](2400-the-release.md)
 - [Tests that starved each other](2410-tests-that-starved-each-other.md)
+
+## Proofs in place of excuses, and the systems that clusters run
+
+- [The runtime's own calls](2500-the-runtimes-own-calls.md)
+- [A crowded machine runs nothing](2501-a-crowded-machine-runs-nothing.md)
+- [A section's atomics belong to it](2520-a-sections-atomics-belong-to-it.md)
+- [A copy of a data folder](2521-a-copy-of-a-data-folder.md)
+- [Finding races as diffs are merged](2540-finding-races-as-diffs-are-merged.md)
+- [What race detection left unexplained](2550-what-race-detection-left-unexplained.md)
+- [The tally: going back only on proof](2560-the-tally.md)
+- [Telling a backup of `--data` from the latest checkpoint](2561-telling-a-backup.md)
+- [Threads that rewrite one short file with no lock](2570-threads-that-rewrite-a-short-file.md)
+- [An offset that cannot be shared](2580-an-offset-that-cannot-be-shared.md)
+- [A receipt for each removal and rename](2581-a-receipt-for-each-taking.md)
+- [A late call is fenced, or it stops the job](2582-late-calls-are-fenced-or-stop-the-job.md)
+- [An input needs a proof, and every look under a lock counts](2583-an-input-needs-a-proof.md)
+- [A checkpoint after what cannot be undone](2600-a-checkpoint-after-what-cannot-be-undone.md)
+- [Watching children](2601-watching-children.md)
+- [What children have made](2610-what-children-have-made.md)
+- [The spool is a plain file](2620-the-spool-is-a-plain-file.md)
+- [What only the user knows](2621-what-only-the-user-knows.md)
+- [Five native outcomes](2622-five-native-outcomes.md)
+- [Just in front of libc](2640-just-in-front-of-libc.md)
+- [Code is seen, or it is unknown](2641-seen-or-unknown.md)
+- [A mapping skips work only on proof](2660-a-mapping-skips-work-only-on-proof.md)
+- [What the tokens of NFS did not cover](2661-what-tokens-did-not-cover.md)
+- [Mappings have addresses of their own](2670-mappings-have-their-own-addresses.md)
+- [A child's lock on a stand-in stops the job](2671-a-childs-lock-on-a-stand-in.md)
+- [Machines claim blocks of process ids](2672-machines-claim-blocks-of-ids.md)
+- [A handler runs on the stack that it asks for](2680-a-handler-on-the-stack-that-it-asks-for.md)
+- [A plain flag hands over settings and unlocked output](2681-settings-and-output-at-a-plain-flag.md)
+- [Checking cuts, races, the tally and the watcher from outside](2690-an-independent-check.md)
+- [A second reading of the changed tests, the native outcomes and the limits](2695-a-second-reading.md)
+- [Where the main job's time goes](2700-where-the-time-goes.md)
+- [One queue of tests](2701-one-queue-of-tests.md)
+- [A crowded machine](2702-a-crowded-machine.md)
