@@ -24,3 +24,12 @@ Things are set aside only once the log says that all is put back. The program ma
 | **Copy it aside, empty it, and go on as usual** | Built, for a file whose old bytes are all in the log and that the tally has failed to explain. It costs one copy |
 
 **What is left.** A new log that a child inherits with `O_APPEND` still stops the job. A child's own look at an older file finds what its first run has left.
+
+**Two cases, both open.** Each showed in three runs of three, and each control passed in three.
+
+| Case | Now | 0.4.0 |
+|---|---|---|
+| A child makes a list only if it is missing, and another program appends a line while that child runs | The line is in no file, and the status is 0 | The line stays |
+| A child renews an older table only if it is out of date | Half a table is summed, and the status is 0 | The same |
+
+So setting aside has brought in a loss. "Which would have erased it in place too" is false of `O_EXCL`, and of a child that looks first: it makes the name afresh only because the file was moved. A file that a child begins by appending is safe.
