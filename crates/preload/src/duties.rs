@@ -8,7 +8,7 @@ use crate::remote::descriptors;
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
 use crate::trap::delivery;
-use crate::{atomics, heap, locks};
+use crate::{atomics, heap, locks, restart};
 use lockclock_protocol::call::Call;
 
 pub const ALL: Duties = Duties {
@@ -56,6 +56,7 @@ fn hand_over(call: &Call) {
 
 /// All of that but what another thread can recall when it needs it.
 fn pass_on(call: &Call) {
+    restart::files::before_publishing();
     streams::discard_all();
     output::before(call);
     mappings::unseen::show();

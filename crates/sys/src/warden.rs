@@ -135,8 +135,11 @@ pub enum FromWorker {
     Signalled(Duration),
     /// Its [board](crate::signal_board) is at this address. Answered by [`ToWorker::Steps`].
     Board(u64),
-    /// It is about to start a child, which may know the program by this id that it has lost. Answered by [`ToWorker::Watch`].
-    AskWatch(Option<u32>),
+    /// It is about to start a child, which may know the program by this id that it has lost. It has these descriptors for
+    /// inherited files that it has had to open for itself, each with the number under which that was given. Answered by [`ToWorker::Watch`].
+    AskWatch(Option<u32>, Vec<(RawFd, RawFd)>),
+    /// Another worker may be about to hear of what it has read. Answered by [`ToWorker::Lease`].
+    Publishing,
     /// It has waited for a child. Answered by a lease.
     Reaped,
     /// With `--data`: this thread is about to start a child. Answered by a lease.

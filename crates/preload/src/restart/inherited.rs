@@ -108,10 +108,28 @@ pub fn note_parted(inode: u64, file: RawFd, command: &str, number: RawFd) {
 
 /// Gives those two once, unless this descriptor is known to have another offset, as one has that the program has opened by name.
 pub fn take_parted(file: RawFd) -> Option<(String, RawFd)> {
-    let inode_of = |file| fstat(borrow(file)).ok().map(|it| it.st_ino);
     let (inode, mut all) = (inode_of(file)?, PARTED.lock().expect("never poisoned"));
-    let may_share = |its| inode_of(its) != Some(inode) || compare(file, getpid(), its) != Some(false);
-    all.extract_if((inode, 0)..=(inode, RawFd::MAX), |key, _| may_share(key.1)).next().map(|it| it.1)
+    all.extract_if((inode, 0)..=(inode, RawFd::MAX), |&key, _| may_share(file, key)).next().map(|it| it.1)
+}
+
+/// The descriptors for which [`take_parted`] would give something, each with that number.
+pub fn all_parted() -> Vec<(RawFd, RawFd)> {
+    let files = if HAS_PARTED.get() { open_files() } else { Vec::new() };
+    let all = PARTED.lock().expect("never poisoned");
+    let with_number = |(file, status): (RawFd, Stat)| {
+        let mut alike = all.range((status.st_ino, 0)..=(status.st_ino, RawFd::MAX));
+        alike.find(|it| may_share(file, *it.0)).map(|(_, &(_, number))| (file, number))
+    };
+    files.into_iter().filter_map(with_number).collect()
+}
+
+fn inode_of(file: RawFd) -> Option<u64> {
+    fstat(borrow(file)).ok().map(|it| it.st_ino)
+}
+
+/// Whether a descriptor for this inode may have the offset of what was opened as `its`.
+fn may_share(file: RawFd, (inode, its): (u64, RawFd)) -> bool {
+    inode_of(its) != Some(inode) || compare(file, getpid(), its) != Some(false)
 }
 
 /// Notes which command has started the process. Gives that of the one of which it is a copy, unless this has its place.

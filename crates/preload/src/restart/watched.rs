@@ -1,7 +1,7 @@
 //! A child that is to be [watched](lockclock_sys::watcher) hands itself over as the first thing that it does: to the warden, or else
 //! to its machine's command.
 
-use super::effects;
+use super::{effects, inherited};
 use crate::base::context::{Flag, is_rank};
 use crate::base::signals::{self, HAS_FORMER_ID};
 use crate::base::system_call::{SystemCall, borrow};
@@ -71,7 +71,8 @@ fn set_plan(is_guarded: bool, wanted: Option<Plan>) {
 pub(super) fn prepare(query: fn(&FromWorker) -> ToWorker) -> Change {
     let has_lost_id = if is_rank() { signals::rank_has_moved() } else { HAS_FORMER_ID.get() };
     let former = has_lost_id.then(|| signals::mains_process() as u32);
-    let ToWorker::Watch { plain, guarded } = query(&FromWorker::AskWatch(former)) else {
+    let ToWorker::Watch { plain, guarded } = query(&FromWorker::AskWatch(former, inherited::all_parted()))
+    else {
         unreachable!("there is no other answer")
     };
     // Its child may be another user, or be forbidden to reach the warden.

@@ -3,6 +3,7 @@
 use super::files::{Recorder, silence, stash};
 use super::state::{Term, complete};
 use lockclock_protocol::restart::{Driver, Over, Record};
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// Returns once every member has what the recorder `finds`, and tells whether that is then settled.
@@ -32,6 +33,16 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
         stash::remove(stashes.iter().flatten());
     }
     Ok(recorder.is_settled())
+}
+
+/// Logs the readings that are waiting, since someone may be about to hear of them by a way that the warden does not see.
+///
+/// Not with `--data`, where that would be a sync on every machine for each file that is read (journal 2590).
+pub fn hasten_readings(term: &Term, recorder: &Mutex<Recorder>) -> Result<(), Over> {
+    if term.warden.folder.is_none() && recorder.lock().expect("a panic aborts").has_unsent_readings() {
+        record(term, Recorder::flush_readings)?;
+    }
+    Ok(())
 }
 
 /// Waits until the warden has a lease, and gives its end on the workers' clock.

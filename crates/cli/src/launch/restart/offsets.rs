@@ -1,25 +1,26 @@
 //! The offsets of the files that the job's command was given besides its three streams, and in which its script may go on.
 //!
 //! Where each machine has its own command, a worker that has moved no longer shares them with the script that started it. That script may
-//! be cut off and go on at any moment, so the job stops before such a worker uses an offset.
+//! be cut off and go on at any moment, so the job stops before such a worker, or a child of its, uses an offset.
 //!
 //! The offsets that `main` has brought along still count at the job's end. So its warden keeps a descriptor of each, and sends them ahead
 //! of its word that the job has ended. The first machine's warden waits for that word.
 
 use super::beginnings::has_moved;
 use super::files::TRUST_VARIABLE;
-use super::files::sight::flags_of;
+use super::files::sight::{descriptors_of, flags_of, identity_of, is_apart};
 use super::logging::record;
 use super::network::LastOffsets;
-use super::run::Followed;
+use super::run::{Followed, Parted};
 use super::state::{State, Term, Warden};
 use super::streams::Streams;
 use crate::terminal::say;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{Driver, Over, Peer, Record};
-use lockclock_sys::descriptor::{passed_on, receive_file};
-use rustix::fs::{SeekFrom, fstat, seek, tell};
+use lockclock_sys::descriptor::{FIRST_PRIVATE, passed_on, receive_file};
+use rustix::fs::{FileType, SeekFrom, fstat, seek, tell};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -91,6 +92,58 @@ pub fn before_use(term: &Term, worker: WorkerId, pid: u32, file: RawFd) -> Resul
     let appends = || flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND != 0);
     let may_have_moved = term.incarnation.number > 0 && term.warden.streams == Streams::Own;
     if may_have_moved && !appends() && has_moved(term, worker)? { refuse_parting(term, file) } else { Ok(()) }
+}
+
+/// To be called before a worker starts a child. Gives the descriptors whose offsets that may not use: those that the worker has
+/// `reopened`, and those that it has of this machine's command in the place of its first command's.
+pub fn note_parted(
+    term: &Term,
+    worker: WorkerId,
+    pid: u32,
+    mut reopened: Vec<(RawFd, RawFd)>,
+) -> Result<Vec<RawFd>, Over> {
+    if term.warden.setting.variable(TRUST_VARIABLE).is_some() {
+        return Ok(Vec::new());
+    } else if term.incarnation.number > 0 && has_moved(term, worker)? {
+        for own in passed_on() {
+            let Some(status) = fstat(own).ok().filter(|it| FileType::from_raw_mode(it.st_mode).is_file())
+            else {
+                continue;
+            };
+            let is_same = |&file: &RawFd| {
+                (libc::STDERR_FILENO + 1..FIRST_PRIVATE).contains(&file)
+                    && identity_of(pid, file) == Some((status.st_dev, status.st_ino))
+                    && flags_of(pid, file).is_some_and(|it| it & libc::O_APPEND == 0)
+                    && !is_apart((std::process::id(), own.as_raw_fd()), (pid, file))
+            };
+            reopened.extend(descriptors_of(pid).filter(is_same).map(|file| (file, own.as_raw_fd())));
+        }
+    }
+    let describe = |(file, given)| Some(Parted { file, given, identity: identity_of(pid, file)? });
+    let all = Vec::from_iter(BTreeMap::from_iter(reopened).into_iter().filter_map(describe));
+    let files = all.iter().map(|it| it.file).collect();
+    term.with(|state| state.run.workers.parted.insert(pid, all))?;
+    Ok(files)
+}
+
+/// To be called before a `thread` of a child's uses the offset of a descriptor, or duplicates that. Its `parent` had `all` these.
+pub fn before_childs_use(
+    term: &Term,
+    all: &[Parted],
+    parent: u32,
+    thread: u32,
+    file: RawFd,
+) -> Result<(), Over> {
+    // The child may have opened the file by name, under the same number.
+    let is_its_own = |it: &Parted| {
+        identity_of(parent, it.file) == Some(it.identity) && is_apart((parent, it.file), (thread, file))
+    };
+    match all.iter().find(|it| it.file == file) {
+        Some(it) if identity_of(thread, file) == Some(it.identity) && !is_its_own(it) => {
+            refuse_parting(term, it.given)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// To be called when a worker uses an inherited file, so that its last offset is passed on.

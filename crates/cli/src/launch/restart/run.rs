@@ -128,6 +128,18 @@ pub struct WorkerState {
     pub followed: Followed,
     /// The name of the socket at which children that are to be watched hand themselves over.
     pub childrens_door: String,
+    /// For each worker's process, what its next child inherits and may not go on in.
+    pub parted: BTreeMap<u32, Vec<Parted>>,
+}
+
+/// A descriptor of a worker that has moved, for a file whose offset it had shared with the script that started it.
+#[derive(Clone, Copy)]
+pub struct Parted {
+    pub file: std::os::fd::RawFd,
+    /// The number under which the command was given it.
+    pub given: std::os::fd::RawFd,
+    /// Its device and inode.
+    pub identity: (u64, u64),
 }
 
 /// A child that is watched, with all its descendants.

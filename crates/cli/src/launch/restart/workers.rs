@@ -3,7 +3,7 @@
 use super::calls::Calls;
 use super::files::{Recorder, inodes, looks, resolve, sections};
 use super::lineage::bears_mark;
-use super::logging::{await_lease, record};
+use super::logging::{await_lease, hasten_readings, record};
 use super::network::ACCEPT_GAP;
 use super::process::{self, hash_of};
 use super::run::{Phase, Worker, WorkerState};
@@ -245,10 +245,12 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let before = term.with(|state| state.logic.heritage.as_ref()?.undo.drawn_before(now))?;
                 warden::send(socket, &encode(&ToWorker::DrawnBefore(before))).map_err(|_| Over)?
             }
-            FromWorker::AskWatch(former) => {
-                let (plain, guarded) = watcher::plans(term, pid, former)?;
+            FromWorker::AskWatch(former, reopened) => {
+                let parted = offsets::note_parted(term, id, pid, reopened)?;
+                let (plain, guarded) = watcher::plans(term, pid, former, &parted)?;
                 warden::send(socket, &encode(&ToWorker::Watch { plain, guarded })).map_err(|_| Over)?
             }
+            FromWorker::Publishing => hasten_readings(term, &recorder).and_then(|()| grant())?,
             FromWorker::Reaped => watcher::note_ends(term).and_then(|()| grant())?,
             FromWorker::Spawning(thread) => {
                 term.with(|state| state.run.workers.lineage.clone())?.follow(thread);

@@ -1,8 +1,11 @@
 //! Inputs that grow while they are open. The warden knows only the bytes that a file had when it was opened, so it hears again after a
 //! read that may have got others. It hashes those before the program can use them.
+//!
+//! The record of a reading waits in the warden, which is told before another worker can hear of that reading. That one could tell the
+//! user, who may then edit the file.
 
 use super::line::tell_warden;
-use crate::base::context::{ProcessWide, is_child, is_deputy};
+use crate::base::context::{Flag, ProcessWide, is_alone, is_child, is_deputy, is_rank};
 use crate::base::system_call::{SystemCall, borrow};
 use crate::base::system_calls::Deed;
 use crate::restart::{inherited, is_active};
@@ -21,6 +24,27 @@ const BETWEEN_SWEEPS: usize = 4096;
 static LENGTHS: ProcessWide<BTreeMap<u64, i64>> = ProcessWide::new(BTreeMap::new());
 /// A bit for each of the first descriptors that has been read as an input, and not closed since. It saves the looks before the next read.
 static LATELY: AtomicU64 = AtomicU64::new(0);
+/// Whether the warden has heard of a reading since the worker last published.
+static HAS_READ: Flag = Flag::new();
+
+/// To be called when the warden has heard of a reading.
+pub(super) fn after_telling() {
+    super::looks::note_unlogged();
+    // Nothing calls `before_publishing` for a rank, a plain flag, or the thread that a deputy serves.
+    if is_rank() || is_deputy() || runtime::ordering::is_on() && !is_alone() {
+        tell_warden(&FromWorker::Publishing);
+    } else {
+        HAS_READ.set(true);
+    }
+}
+
+/// To be called before a thread synchronises.
+pub fn before_publishing() {
+    if HAS_READ.get() && !is_child() {
+        HAS_READ.set(false);
+        runtime::on_private_stack(|| tell_warden(&FromWorker::Publishing));
+    }
+}
 
 /// To be called before the warden hears that this name is opened for reading.
 pub(super) fn before_opening(name: &Name) {
@@ -111,7 +135,7 @@ fn follow(file: RawFd) -> bool {
             tell_warden(&FromWorker::Change(Change::Read(name)));
         });
         LENGTHS.with(|all| all.insert(status.st_ino, status.st_size));
-        super::looks::note_unlogged();
+        after_telling();
     }
     true
 }

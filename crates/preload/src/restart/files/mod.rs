@@ -16,6 +16,7 @@ mod sleeps;
 mod stakes;
 mod writes;
 
+pub use inputs::before_publishing;
 pub use line::{copies, forget_socket, hold_lease, socket};
 pub use own_output::gather_output;
 pub use sleeps::outlast_pauses;
@@ -171,9 +172,9 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
         let (mut attempt, mut marked, mut write, mut detour) = (None, None, None, Default::default());
         let announce = |change: Change| {
+            let is_reading = matches!(change, Change::Read(_));
             if let Change::Read(name) = &change {
                 inputs::before_opening(name);
-                looks::note_unlogged();
             }
             let flags = change.is_contestable().then(|| claims::flags_for_warden(call, &change)).flatten();
             if flags.is_none() {
@@ -190,7 +191,13 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
                     write = Some(announced);
                     verdict
                 }
-                false => announce(change),
+                false => {
+                    let verdict = announce(change);
+                    if is_reading {
+                        inputs::after_telling();
+                    }
+                    verdict
+                }
             }
         };
         match runtime::privately(|| changes().map(announce).last()) {

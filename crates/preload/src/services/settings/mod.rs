@@ -44,6 +44,22 @@ unsafe extern "C" {
     static mut opterr: c_int;
     static mut optopt: c_int;
     static mut optarg: usize;
+    static mut getdate_err: c_int;
+}
+
+/// libm's variable, if the program was started with that library. The reference is weak, so that no other program loads libm for it.
+fn signgam() -> Option<*mut c_int> {
+    let address: *mut c_int;
+    // SAFETY: it only reads what the loader has filled in.
+    unsafe {
+        std::arch::asm!(
+            ".weak signgam",
+            "mov {}, qword ptr [rip + signgam@GOTPCREL]",
+            out(reg) address,
+            options(pure, readonly, nostack, preserves_flags),
+        );
+    }
+    (!address.is_null()).then_some(address)
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -75,6 +91,10 @@ enum Setting {
     Registered(usize),
     /// `optind`, `opterr`, `optopt` and `optarg`.
     Options([c_int; 3], usize),
+    /// [`signgam`], which `lgamma` sets.
+    Sign(c_int),
+    /// `getdate_err`.
+    DateError(c_int),
     Complaints(Manner),
     /// `error_message_count`.
     Errors(c_uint),
@@ -191,6 +211,8 @@ impl Setting {
             Self::Options([0; 3], 0),
             Self::Complaints(Manner::current()),
             Self::Errors(0),
+            Self::Sign(0),
+            Self::DateError(0),
         ];
         blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
         blanks.extend((0..iostreams::HOOKS.len()).map(|index| Self::Hook(index, 0)));
@@ -238,6 +260,8 @@ impl Setting {
                 Self::Options(..) => Self::Options([optind, opterr, optopt], optarg),
                 Self::Complaints(_) => Self::Complaints(Manner::current()),
                 Self::Errors(_) => Self::Errors(error_message_count),
+                Self::Sign(_) => Self::Sign(*signgam()?),
+                Self::DateError(_) => Self::DateError(getdate_err),
                 Self::Disposition(known) => Self::Disposition(Disposition::of(known.signal())),
             }
         };
@@ -264,6 +288,8 @@ impl Setting {
                     at_hand(&raw const optarg, argument),
                 ),
                 &Self::Errors(known) => Self::Errors(at_hand(&raw const error_message_count, known)),
+                &Self::Sign(known) => Self::Sign(at_hand(signgam()?, known)),
+                &Self::DateError(known) => Self::DateError(at_hand(&raw const getdate_err, known)),
                 &Self::Iostream(index, _) if iostreams::is_at_hand(index) => return self.successor(),
                 Self::Buffering(_)
                 | Self::Unsynced(_)
@@ -300,7 +326,10 @@ impl Setting {
         unsafe {
             match &self {
                 &Self::Environment(address) => environ = address as _,
-                Self::TimeZone(..) => tzset(),
+                &Self::TimeZone(offset, _) => {
+                    tzset();
+                    settle(&raw mut timezone, offset);
+                }
                 Self::Locale(name) => _ = libc::setlocale(libc::LC_ALL, name.as_ptr()),
                 &Self::FileMask(mask) => {
                     rustix::process::umask(Mode::from_raw_mode(mask));
@@ -336,6 +365,8 @@ impl Setting {
                 }
                 Self::Complaints(manner) => manner.adopt(),
                 &Self::Errors(count) => settle(&raw mut error_message_count, count),
+                &Self::Sign(sign) => signgam().into_iter().for_each(|it| settle(it, sign)),
+                &Self::DateError(error) => settle(&raw mut getdate_err, error),
                 Self::Disposition(disposition) => disposition.adopt(),
                 Self::Folder(..) | Self::Registered(_) | Self::Unsynced(false) | Self::Iostream(_, None) => {}
             }

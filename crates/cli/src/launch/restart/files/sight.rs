@@ -122,3 +122,15 @@ pub fn flags_of(pid: u32, file: RawFd) -> Option<i32> {
     let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{file}")).ok()?;
     i32::from_str_radix(about.lines().find_map(|it| it.strip_prefix("flags:"))?.trim(), 8).ok()
 }
+
+/// The device and the inode of what a process has open under this number.
+pub fn identity_of(pid: u32, file: RawFd) -> Option<(u64, u64)> {
+    rustix::fs::stat(format!("/proc/{pid}/fd/{file}")).ok().map(|it| (it.st_dev, it.st_ino))
+}
+
+/// Whether two processes' descriptors each have an offset of their own. If the kernel will not say, they count as one.
+pub fn is_apart(one: (u32, RawFd), other: (u32, RawFd)) -> bool {
+    const KCMP_FILE: usize = 0;
+    // SAFETY: it takes no pointer.
+    unsafe { libc::syscall(libc::SYS_kcmp, one.0, other.0, KCMP_FILE, one.1 as usize, other.1 as usize) > 0 }
+}

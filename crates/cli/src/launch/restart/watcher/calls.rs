@@ -109,8 +109,12 @@ const BLINDING: [i64; 7] = [
 /// The calls that tell what a child does to files, if the job's command was `given` these descriptors.
 pub fn rules_for_files(given: &[RawFd]) -> impl Iterator<Item = Rule> {
     let names = NAMES.iter().filter(|it| it.2 != Use::Looks).map(|it| it.0);
-    let uses = |&file: &RawFd| DESCRIPTORS.map(|(call, index)| Rule::When(call, index, file as u32));
-    names.chain(BLINDING).map(Rule::Always).chain(given.iter().flat_map(uses))
+    names.chain(BLINDING).map(Rule::Always).chain(rules_for_descriptors(given))
+}
+
+/// The calls that use one of these.
+pub fn rules_for_descriptors(files: &[RawFd]) -> impl Iterator<Item = Rule> {
+    files.iter().flat_map(|&file| DESCRIPTORS.map(|(call, index)| Rule::When(call, index, file as u32)))
 }
 
 /// Those that may find something in `/proc`.
@@ -150,6 +154,13 @@ pub fn names(call: &Call) -> Result<Vec<(Name, Use)>, Errno> {
         Ok((Name { directory, path, follows }, how))
     };
     NAMES.iter().filter(|it| Some(it.0) == call.number).map(decode).collect()
+}
+
+/// Whether it leaves the offsets of its [`descriptors`] alone.
+pub fn spares_offsets(call: &Call) -> bool {
+    let only_asks =
+        call.number == Some(SYS_lseek) && (call.arguments[1], call.arguments[2] as c_int) == (0, SEEK_CUR);
+    only_asks || [Some(SYS_pwrite64), Some(SYS_ftruncate)].contains(&call.number)
 }
 
 /// The descriptors that it uses.

@@ -1,8 +1,9 @@
 //! The files, pipes and sockets that the job's command was given besides its three streams, as a child has them.
 
+use crate::launch::restart::files::sight::{identity_of, is_apart};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::Change;
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, stat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use std::os::fd::{AsRawFd, RawFd};
 
 /// One of the warden's descriptors.
@@ -31,23 +32,9 @@ pub fn all() -> Vec<Given> {
 
 /// The one that a thread has open under this number. A file that has been opened again has an offset of its own.
 pub fn find(all: &[Given], thread: u32, number: RawFd) -> Option<&Given> {
-    const KCMP_FILE: usize = 0;
-    let status = stat(format!("/proc/{thread}/fd/{number}")).ok()?;
-    // SAFETY: it takes no pointer. If the kernel will not say, they count as one.
-    let is_apart = |own: RawFd| unsafe {
-        libc::syscall(libc::SYS_kcmp, std::process::id(), thread, KCMP_FILE, own as usize, number as usize)
-            > 0
-    };
-    all.iter()
-        .find(|it| it.identity == (status.st_dev, status.st_ino) && !(it.is_file && is_apart(it.number)))
-}
-
-/// Whether a thread has the same file under that very number. A worker that has moved has opened it again there.
-pub fn is_in_place(all: &[Given], thread: u32, number: RawFd) -> bool {
-    let has = |it: &Given| {
-        stat(format!("/proc/{thread}/fd/{number}")).is_ok_and(|its| (its.st_dev, its.st_ino) == it.identity)
-    };
-    all.iter().any(|it| it.is_file && it.number == number && has(it))
+    let identity = identity_of(thread, number)?;
+    let is_reopened = |it: &Given| it.is_file && is_apart((std::process::id(), it.number), (thread, number));
+    all.iter().find(|it| it.identity == identity && !is_reopened(it))
 }
 
 impl Given {

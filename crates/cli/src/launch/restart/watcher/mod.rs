@@ -1,5 +1,5 @@
 //! The watching of the program's children, under `--rerun-children`, once the program has lost its process id, and if one has a
-//! [`stand_in`] for a file.
+//! [`stand_in`] for a file, or inherits one whose offset is [`Parted`].
 //!
 //! Why it is safe. A child hands its warden a [`Listener`] before it runs anything of the program's, and all its descendants have
 //! that filter. A call that changes a name waits until every member has the record, and the warden its lease. What is read is
@@ -10,9 +10,9 @@ mod former_id;
 mod given;
 
 use super::files::{Recorder, resolve, sight};
-use super::logging::record;
+use super::logging::{hasten_readings, record};
 use super::network::ACCEPT_GAP;
-use super::run::Family;
+use super::run::{Family, Parted};
 use super::state::{Term, Warden};
 use super::{extended, offsets};
 use crate::launch::nodes::leftovers::leave_to_answer;
@@ -48,6 +48,7 @@ struct Watcher<'a> {
     child: u32,
     former_id: Option<FormerId>,
     given: Vec<Given>,
+    parted: Vec<Parted>,
 }
 
 fn reruns_children(term: &Term) -> bool {
@@ -62,14 +63,21 @@ fn mains_process(term: &Term) -> Result<Option<u32>, Over> {
     })
 }
 
-/// For the next child of this `parent`, to whom the program may be known by a `former` id. The first is none if that need not be watched. The
-/// second is for one that is given a stand-in.
-pub fn plans(term: &Term, parent: u32, former: Option<u32>) -> Result<(Option<Plan>, Plan), Over> {
+/// For the next child of this `parent`, to whom the program may be known by a `former` id, and who inherits these `parted`
+/// descriptors. The first is none if that need not be watched. The second is for one that is given a stand-in.
+pub fn plans(
+    term: &Term,
+    parent: u32,
+    former: Option<u32>,
+    parted: &[RawFd],
+) -> Result<(Option<Plan>, Plan), Over> {
     let former = if former.is_none() || former == mains_process(term)? { None } else { former };
     let mut rules = Vec::from_iter(former.map(FormerId).into_iter().flat_map(FormerId::rules));
     if reruns_children(term) {
-        rules.extend(calls::rules_for_files(&Vec::from_iter(given::all().iter().map(|it| it.number))));
+        let others = given::all().into_iter().map(|it| it.number).filter(|it| !parted.contains(it));
+        rules.extend(calls::rules_for_files(&Vec::from_iter(others)));
     }
+    rules.extend(calls::rules_for_descriptors(parted));
     let door = term.with(|state| state.run.workers.childrens_door.clone())?;
     let plan = |rules| Plan::new(door.clone(), [parent, former.unwrap_or(0)], rules);
     let guarded = plan(Vec::from_iter(rules.iter().copied().chain(stand_in::rules())));
@@ -99,7 +107,8 @@ fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
     let (former_id, given) = ((former != 0).then_some(FormerId(former)), given::all());
     // Its parent may have ended the program meanwhile.
     let worker = worker.unwrap_or(WorkerId(0));
-    let watcher = Watcher { term, recorder, worker, parent, child, former_id, given };
+    let parted = term.with(|state| state.run.workers.parted.get(&parent).cloned().unwrap_or_default())?;
+    let watcher = Watcher { term, recorder, worker, parent, child, former_id, given, parted };
     match arrival.listener {
         Some(_) => watcher.look_at_descriptors(child)?,
         None => watcher.note(child, Change::Irreversible(UNSEEN.into()))?,
@@ -188,6 +197,9 @@ impl Watcher<'_> {
         if let [(name, Use::Runs)] = &names[..] {
             self.before_running(call.thread, name)?;
         }
+        for file in calls::descriptors(call).filter(|_| !calls::spares_offsets(call)) {
+            offsets::before_childs_use(self.term, &self.parted, self.parent, call.thread, file)?;
+        }
         if reruns_children(self.term) {
             calls::descriptors(call).try_for_each(|number| self.note_use(call.thread, number))?;
             self.note_names(call.thread, &names)?;
@@ -217,9 +229,6 @@ impl Watcher<'_> {
 
     /// The child uses a descriptor, which may be one that the job's command was given.
     fn note_use(&self, thread: u32, number: RawFd) -> Result<(), Over> {
-        if given::is_in_place(&self.given, thread, number) {
-            offsets::before_use(self.term, self.worker, thread, number)?;
-        }
         let Some(given) =
             (!self.given.is_empty()).then(|| given::find(&self.given, thread, number)).flatten()
         else {
@@ -302,7 +311,11 @@ impl Watcher<'_> {
         recorder.note_childs_read(self.worker, thread, name);
         let is_due = recorder.is_due() || recorder.stale_input.is_some();
         drop(recorder);
-        if is_due { record(self.term, Recorder::take_records).map(drop) } else { Ok(()) }
+        if is_due {
+            record(self.term, Recorder::take_records)?;
+        }
+        // The child's prints are not seen.
+        hasten_readings(self.term, &self.recorder)
     }
 }
 

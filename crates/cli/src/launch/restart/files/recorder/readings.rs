@@ -73,6 +73,10 @@ impl Recorder {
         records
     }
 
+    pub fn has_unsent_readings(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     pub fn has_unhashed(&self) -> bool {
         !self.unhashed.is_empty()
     }
