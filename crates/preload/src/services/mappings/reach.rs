@@ -5,13 +5,15 @@ use super::windows::Window;
 use super::{kept, views};
 use crate::base::rights;
 use crate::base::system_call::borrow;
+use crate::remote::descriptors::regular;
 use crate::remote::opened::{Holder, Trail};
 use crate::remote::{self, parked};
 use crate::restart;
 use lockclock_protocol::WorkerId;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, Stat};
 use rustix::io::Errno;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// It needs no lock, so it may be kept while much is read.
 pub struct Reach {
@@ -25,7 +27,7 @@ pub struct Reach {
 impl Window {
     /// The window must be locked.
     pub fn reach(&self) -> Reach {
-        // After going back, the trail's link names a process that is gone.
+        // After going back, the trail's link names a process that is gone, or frozen.
         let may_ask = self.state.is_lent || rights::has_changed_user() || restart::is_active();
         Reach {
             window: self.range.start,
@@ -34,6 +36,19 @@ impl Window {
             lender: self.state.kept.filter(|_| may_ask),
         }
     }
+}
+
+/// Nothing for a file that going back has replaced by a copy. The link of a frozen process still leads to that, and a checkpoint may
+/// have caught this thread after it had [looked for copies](super::copies::adopt).
+fn follow(trail: &Trail, access: OFlags) -> Option<OwnedFd> {
+    let file = trail.follow(access)?;
+    let is_replaced =
+        |it: Stat| it.st_nlink == 0 && restart::files::copies().iter().any(|(_, [old, _])| *old == it.st_ino);
+    if restart::REVIVALS.load(Relaxed) > 0 && regular(file.as_raw_fd()).is_some_and(is_replaced) {
+        parked::close(file);
+        return None;
+    }
+    Some(file)
 }
 
 impl Reach {
@@ -49,7 +64,7 @@ impl Reach {
         }
         let open = (access == OFlags::RDONLY).then(|| parked::take_readable(self.trail.identity)).flatten();
         let found =
-            open.or_else(|| self.trail.follow(access)).or_else(|| self.latest_trail()?.follow(access));
+            open.or_else(|| follow(&self.trail, access)).or_else(|| follow(&self.latest_trail()?, access));
         if let Some(file) = found {
             return Some((work(File::Here(file.as_fd())), parked::close(file)).0);
         }
