@@ -104,6 +104,17 @@ fn a_log_that_a_child_has_begun_by_appending_stays_where_it_is() {
 }
 
 #[test]
+fn what_another_program_has_added_to_a_childs_new_file_is_never_deleted() {
+    let tool = "run [ -e list ] || echo own > list; echo at one >&2; until [ -e one ]; do sleep 0.02; done";
+    let play = play("exec RUN", RERUN, &[tool]);
+    play.sandbox.shell("echo 'the other one' >> list").finish().success();
+    play.go_back();
+    let (finished, sandbox) = finish(play);
+    assert!(finished.stderr.contains("have not written again"), "{}", finished.stderr);
+    assert_eq!(sandbox.shell("cat .lockclock-aside-*/*/saved").finish().success(), "own\nthe other one\n");
+}
+
+#[test]
 fn a_file_that_the_program_and_its_children_fill_by_turns_is_made_again() {
     let slow = "into echo 1; echo at one >&2; until [ -e one ]; do sleep 0.02; done; echo 2";
     let scenes: [(&[&str], &str); 6] = [

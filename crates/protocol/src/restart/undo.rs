@@ -156,18 +156,13 @@ pub enum ChildsDeed {
     /// Every child that had done either has ended, and this is there. Or the program is about to remove just what they have left.
     Leaves(Trace),
     /// It has found the name free, and is about to put something there. That is no file to append to, which others may share.
-    Makes {
-        /// Where and when.
-        seen: Seen,
-        /// Whether the call would have kept nothing of a file that had the name.
-        is_afresh: bool,
-    },
+    Makes(Seen),
 }
 
 impl ChildsDeed {
     /// Whether nothing remains of what was there.
     pub fn replaces(self) -> bool {
-        matches!(self, Self::Replaces | Self::Makes { .. })
+        matches!(self, Self::Replaces | Self::Makes(_))
     }
 }
 
@@ -716,7 +711,7 @@ impl UndoLog {
     /// Whether any member has something to do once all is put back: to empty a wing, or to set aside what children have made.
     pub fn needs_handing_back(&self) -> bool {
         self.due_wings().next().is_some()
-            || self.records().any(|it| matches!(it, Record::Childs(_, ChildsDeed::Makes { .. })))
+            || self.records().any(|it| matches!(it, Record::Childs(_, ChildsDeed::Makes(_))))
     }
 
     /// The process id that the program [knows](Record::KnowsId).

@@ -225,7 +225,7 @@ impl Machine {
         }
         let mut places = term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
         let mut places = places.take().expect("it has been recovered");
-        self.settle_aside(&places, next.is_none())?;
+        self.settle_aside(&places, next.is_none());
         places.retain(|place| place.disks.is_none_or(|disks| disks == term.me().disks));
         let unsynced = places.iter().filter(|place| durable || !files::is_local(place.path()));
         files::sync(unsynced.map(Place::path), durable).map_err(Failure::Obstacle)?;
@@ -371,16 +371,12 @@ impl Machine {
     }
 
     /// Sees to what going back has set aside, given the names that the job has `changed` since the last checkpoint.
-    fn settle_aside(&self, changed: &BTreeSet<Place>, is_end: bool) -> Result<(), Over> {
+    fn settle_aside(&self, changed: &BTreeSet<Place>, is_end: bool) {
         let (incarnation, me) = (&self.term.incarnation, self.term.me());
         if incarnation.number == 0 || incarnation.members.iter().find(|it| it.disks == me.disks) != Some(&me)
         {
-            return Ok(());
+            return;
         }
-        let remade = self
-            .term
-            .with(|state| state.logic.heritage.as_ref().map(|it| files::products::remade(&it.undo)))?;
-        let remade = remade.expect("it has been recovered");
         let mut folders = vec![Aside::new(incarnation.origin, me.disks)];
         if self.term.place() == 0 {
             let living = Vec::from_iter(incarnation.members.iter().map(|it| it.disks));
@@ -388,14 +384,13 @@ impl Machine {
         }
         let changed = BTreeSet::from_iter(changed.iter().map(Place::path));
         for aside in folders {
-            if aside.settle(&|path| changed.contains(path), &remade) && is_end {
+            if aside.settle(&|path| changed.contains(path)) && is_end {
                 say(format_args!(
                     "{} has what children had written before going back, and have not written again; remove it if that is of no use",
                     aside.path().display()
                 ));
             }
         }
-        Ok(())
     }
 }
 

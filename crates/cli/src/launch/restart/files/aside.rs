@@ -1,13 +1,12 @@
 //! What children have made since the checkpoint. It must be out of the way before they run again.
 //!
 //! Why it is safe. Only what a child was [seen to make](super::children) is moved, to a folder in the working directory. Nothing shows
-//! that no other program has written to it while that child ran. So it is removed from there only if its bytes are elsewhere too, the
-//! job has itself removed its name, or a child's second run would have erased it where it was.
+//! that no other program has written to it while that child ran. So it is removed from there only if its bytes are elsewhere too, or the
+//! job has itself removed its name.
 
 use super::aliases::Aliases;
 use super::{look, make_private_directory};
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::os::unix::fs::symlink;
@@ -104,11 +103,11 @@ impl Aside {
         Ok(slot.join(THING))
     }
 
-    /// Removes what the job has made again or has itself `removed`, and what children have `remade`. Tells whether anything is left.
-    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool, remade: &BTreeSet<PathBuf>) -> bool {
+    /// Removes what the job has made again or has itself `removed`. Tells whether anything is left.
+    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool) -> bool {
         let settle_slot = |slot: &Path| {
             if look(&slot.join(THING))?.is_some() {
-                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed, remade)?;
+                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed)?;
             }
             if look(&slot.join(THING))?.is_none() { fs::remove_dir_all(slot) } else { Ok(()) }
         };
@@ -132,15 +131,9 @@ fn is_draft(thing: &Path, origin: &Path) -> io::Result<bool> {
     Ok(fs::metadata(thing)?.len() == 0 || others.iter().any(is_whole))
 }
 
-fn settle(
-    thing: &Path,
-    origin: &Path,
-    removed: &dyn Fn(&Path) -> bool,
-    remade: &BTreeSet<PathBuf>,
-) -> io::Result<()> {
+fn settle(thing: &Path, origin: &Path, removed: &dyn Fn(&Path) -> bool) -> io::Result<()> {
     let (old, now) = (fs::symlink_metadata(thing)?, look(origin)?);
     let is_spent = match &now {
-        _ if remade.contains(origin) => true,
         None => removed(origin) || old.is_dir() || old.is_file() && is_draft(thing, origin)?,
         Some(now) if now.file_type() != old.file_type() => false,
         Some(now) if now.is_file() => old.len() <= now.len() && begins(thing, origin)?,
@@ -151,7 +144,7 @@ fn settle(
         return if is_spent { fs::remove_file(thing) } else { Ok(()) };
     }
     for part in entries(thing)? {
-        settle(&part, &origin.join(part.file_name().expect("it was listed")), removed, remade)?;
+        settle(&part, &origin.join(part.file_name().expect("it was listed")), removed)?;
     }
     if is_spent && entries(thing)?.is_empty() { fs::remove_dir(thing) } else { Ok(()) }
 }

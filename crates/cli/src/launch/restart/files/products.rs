@@ -13,7 +13,7 @@ use super::{caches, look, versions};
 use lockclock_protocol::restart::{ChildsDeed, Peer, Record, Seen, Trace, UndoLog};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 /// A file's times may be so much behind the clock.
@@ -34,16 +34,14 @@ fn products(log: &UndoLog) -> BTreeMap<&Path, Product> {
             Record::Name(place, _) => _ = named.insert(place.path()),
             Record::Childs(path, deed) => {
                 match (named.insert(Path::new(path)), all.get_mut(Path::new(path)), *deed) {
-                    (true, _, ChildsDeed::Makes { seen: made, .. }) => {
+                    (true, _, ChildsDeed::Makes(made)) => {
                         all.insert(
                             Path::new(path),
                             Product { made, traces: Vec::new(), is_unfinished: true },
                         );
                     }
                     (_, None, _) => {}
-                    (_, Some(it), ChildsDeed::Makes { seen: made, .. }) => {
-                        (it.made, it.is_unfinished) = (made, true)
-                    }
+                    (_, Some(it), ChildsDeed::Makes(made)) => (it.made, it.is_unfinished) = (made, true),
                     (_, Some(it), ChildsDeed::Replaces | ChildsDeed::Alters) => it.is_unfinished = true,
                     (_, Some(it), ChildsDeed::Leaves(trace)) => {
                         it.traces.push(trace);
@@ -75,13 +73,4 @@ pub fn set_aside(log: &UndoLog, me: Peer, members: &[Peer], users: &Users, aside
     let tops = all.keys().filter(|path| !path.ancestors().skip(1).any(|it| all.contains_key(it)));
     let tops = tops.filter(|it| it.symlink_metadata().is_ok()).map(|it| it.to_path_buf());
     aside.take_among(tops.collect(), &is_childs, &Aliases::default())
-}
-
-/// The names that children have made afresh since the job last went back. That would have ended what was set aside, had it stayed.
-pub fn remade(log: &UndoLog) -> BTreeSet<PathBuf> {
-    let name = |record: &Record| match record {
-        Record::Childs(path, ChildsDeed::Makes { is_afresh: true, .. }) => Some(path.into()),
-        _ => None,
-    };
-    log.outstanding().filter_map(name).collect()
 }

@@ -337,7 +337,7 @@ fn deed_of(path: &Path, flags: i32, disks: u64) -> Option<ChildsDeed> {
                 && (!has(libc::O_APPEND) || has(libc::O_EXCL)) =>
         {
             let seen = Seen { disks, time: std::time::SystemTime::now() };
-            Some(ChildsDeed::Makes { seen, is_afresh: has(libc::O_TRUNC) || has(libc::O_EXCL) })
+            Some(ChildsDeed::Makes(seen))
         }
         Err(_) => Some(ChildsDeed::Replaces),
         Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => None,
