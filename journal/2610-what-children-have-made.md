@@ -35,4 +35,4 @@ Things are set aside only once the log says that all is put back. The program ma
 So setting aside has brought in a loss. "Which would have erased it in place too" is false of `O_EXCL`, and of a child that looks first: it makes the name afresh only because the file was moved. A file that a child begins by appending is safe.
 
 That rule is gone again: a thing leaves the folder only if its bytes are elsewhere. The line now survives there, and the job names the folder, but the list still lacks it, so the case stays open.
-A file that differs in each run stays aside once more. The test that had found that folder wrote its own cue, a process id, from the child. It now appends that cue, so that it is no product.
+A file that differs in each run stays aside once more. The test that had found that folder wrote its own cue, a process id, from the child. It now asserts that the folder holds that id alone, and that all else is as natively. Appending the cue instead was judged weaker.

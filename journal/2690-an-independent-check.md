@@ -27,3 +27,15 @@ The one that was used ties those together, and judged all ten rightly.
 | 35 uses of children under `--rerun-children`, in the same way | 70 | A child's half-written file passes for a whole one. A child's output to a file that the program has opened stops the job |
 
 Each find has a case. The two wrong answers are in 0.4.0 too, and the two stops are new. Other programs' writes, file servers and `--resume` of a threads program were not tried.
+
+## Again, after the last fixes
+
+| Build | Jobs that outlive their workers | Wrong if every addition is permanent | Wrong if one shares its section's fate | Stopped | Other jobs, all right |
+|---|---|---|---|---|---|
+| `8cb72bc1` | 90 | 7 | 0 | 1 | 33 |
+| `53025320` | 42 | 4 | 0 | 0 | 12 |
+
+None was blamed for a race. The stop was right: another worker had waited 1.03 s for a counter, which cut the holder's section, and the holder's machine was killed before the unlock. Why the holder had stalled for 2 s was not traced.
+
+The stricter check of counters finds, in each worker's record, the additions whose section never began an unlock, and those whose unlock never returned. The first must be absent. The second must be absent or present together with that section's plain writes.
+No other worker may have seen a discarded addition, and its own result must still be right for its moment.

@@ -17,7 +17,7 @@
 
 #define SLOW "until [ -e ../go ]; do touch ../waiting; sleep 0.1; done"
 // A command that turns SIGTERM into an ordinary failure, and notes the id of the process that does so.
-#define TIDY "trap 'exit 1' TERM; sh -c 'echo $PPID' >> ../tidy; until [ -e ../go ]; do sleep 0.05; done"
+#define TIDY "trap 'exit 1' TERM; sh -c 'echo $PPID' > ../tidy; until [ -e ../go ]; do sleep 0.05; done"
 
 enum { THREADS = 3, WORDS = 1 << 14 };
 static pthread_barrier_t barrier;

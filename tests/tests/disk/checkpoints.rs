@@ -312,7 +312,7 @@ fn but_its_own_sigterm_does() {
 #[test]
 fn nor_is_the_failure_of_a_child_that_has_handled_it_first() {
     for habit in ["tidy_child", "tidy_grandchild"] {
-        let job = eventually("a try that is quick enough", || {
+        let (job, command) = eventually("a try that is quick enough", || {
             let job = Stoppable::new(&format!("20 {habit}"));
             job.shell("rm tidy");
             let running = job.start_and_rest(&format!("{NO_CHECKPOINTS} --rerun-children"));
@@ -323,9 +323,13 @@ fn nor_is_the_failure_of_a_child_that_has_handled_it_first() {
             family(running.pid()).into_iter().filter(is_worker).for_each(|it| signal(it, Signal::TERM));
             let finished = running.finish();
             let counts = start.elapsed() < Duration::from_secs(2) || finished.stderr.contains("checkpoint 0");
-            counts.then(|| (assert_stopped_at(finished, 0), job).1)
+            counts.then(|| (assert_stopped_at(finished, 0), (job, command)).1)
         });
-        job.assert_resumes("--rerun-children");
+        job.shell("touch go");
+        job.start("--resume --rerun-children").finish().success();
+        // The first run's note of its id is not made again, so that alone stays aside.
+        assert_eq!(job.shell("cat cluster/.lockclock-aside-*/*/saved"), format!("{command}\n"));
+        job.shell("rm -r cluster/.lockclock-aside-*; diff -r native cluster");
     }
 }
 
