@@ -16,6 +16,12 @@ CI took 47 to 65 minutes for about 12 minutes of work on 32 cores. Stages and 31
 
 The first run of the queue died at test 2,072 of 3,569, when other builds filled the disk. The three failures before that were of the same cause.
 
+## What it takes
+
+`53025320` passed from a fresh clone in 629 s on 32 cores, beside a few recorded jobs, with Debian's packages installed already. Building took 124 s, and 3,033 tests 495 s and 11,678 core-seconds.
+Most rows of tests/costs.tsv were measured under load, and so reserve too few cores. That run's own figures would make the queue about 80 s longer.
+`make test-long` passed its 882 tests on `8cb72bc1`, Linux 6.1 among them, in 476 s under load.
+
 ## Under overload
 
 A whole run from a fresh clone took 1,091 s at a load of 110 to 150, and its tests 10,072 core-seconds. Seven failed:
