@@ -84,7 +84,12 @@ fn stop_with_child(job: &Stoppable, options: &str) -> Running {
     wardens.iter().for_each(|&pid| signal(pid, Signal::STOP));
     signal_all(&running, Signal::TERM);
     let is_command = |pid: &u32| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it == "sh\n");
-    eventually("the child to be reaped", || (!family(running.pid()).iter().any(is_command)).then_some(()));
+    eventually("the child to be reaped", || {
+        let Some(command) = family(running.pid()).into_iter().find(is_command) else { return Some(()) };
+        // A process that was born during the sweep has missed the signal, and its watched calls wait for a warden.
+        family(command).into_iter().skip(1).for_each(|late| signal(late, Signal::TERM));
+        None
+    });
     wardens.iter().for_each(|&pid| signal(pid, Signal::CONT));
     running
 }
