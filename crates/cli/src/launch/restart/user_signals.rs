@@ -301,6 +301,11 @@ impl Kept {
             let (Phase::Running, Some((pid, _)), true) = (&worker.phase, &worker.line, is_due) else {
                 continue;
             };
+            // It has begun since the boards were looked at, so nothing tells whether it is ready.
+            if worker.thread.is_some() && !stances.contains_key(&(id, number)) {
+                self.follows = self.follows.filter(|_| !self.reached.is_empty());
+                continue;
+            }
             let stance = stances.entry((id, number)).or_default();
             let outlived = stance.outlived.filter(|_| self.is_replayed);
             // A worker that dies just after it has had a warning directly leaves no record, but most likely had a handler.
