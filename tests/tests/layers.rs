@@ -25,7 +25,7 @@ fn no_modules_of_the_runtime_import_each_other() {
 
 #[test]
 fn no_modules_of_the_command_import_each_other() {
-    assert_no_cycle(imports("cli"));
+    ["cli", "launch", "warden"].into_iter().map(imports).for_each(assert_no_cycle);
 }
 
 fn assert_no_cycle(mut left: Imports) {

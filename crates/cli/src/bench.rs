@@ -1,10 +1,10 @@
 //! `lockclock bench`: starts a job whose ranks are this same binary, running a workload.
 
 use crate::launch;
-use crate::options::{MAX_RANKS, RunOptions};
-use crate::units::parse_size;
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum, value_parser};
+use lockclock_launch::options::{MAX_RANKS, RunOptions};
+use lockclock_launch::units::parse_size;
 use lockclock_workloads::bench::{self, Settings, Workload};
 use std::ffi::OsString;
 
@@ -152,7 +152,7 @@ pub fn launch(bench: &BenchOptions, mut run: RunOptions) -> anyhow::Result<u8> {
     ensure!(needed <= run.memory, "this benchmark needs --memory {}G", needed.div_ceil(1 << 30));
     run.ranks = Some(workers);
     // In the workloads each mutex guards only its own data.
-    run.consistency.get_or_insert(crate::options::Consistency::Auto);
+    run.consistency.get_or_insert(lockclock_launch::options::Consistency::Auto);
     run.name.get_or_insert_with(|| "bench".into());
 
     let binary = std::env::current_exe().context("cannot find this command's own file")?;

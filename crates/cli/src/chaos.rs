@@ -46,6 +46,6 @@ impl ChaosCommand {
                 verdict.passed()
             }
         };
-        Ok(if passed { 0 } else { crate::terminal::FAILED })
+        Ok(if passed { 0 } else { lockclock_launch::terminal::FAILED })
     }
 }

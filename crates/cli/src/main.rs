@@ -4,22 +4,14 @@ mod bench;
 mod chaos;
 mod compiler;
 mod doctor;
-mod heap;
 mod launch;
-mod logging;
 mod manual;
-mod options;
-mod shortage;
-mod status;
-mod stopwatch;
-mod terminal;
-mod threads;
 mod top;
-mod units;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use lockclock_launch::options::RunOptions;
+use lockclock_launch::{nodes, signals, status, terminal};
 use lockclock_node::version::Version;
-use options::RunOptions;
 use std::ffi::OsString;
 use std::process::ExitCode;
 use std::sync::LazyLock;
@@ -81,18 +73,18 @@ enum Command {
     #[command(hide = true)]
     Manual { share: std::path::PathBuf },
     #[command(hide = true)]
-    Node(launch::nodes::local::NodeOptions),
+    Node(nodes::local::NodeOptions),
     #[command(hide = true)]
     Relay,
-    #[command(name = launch::restart::head::COMMAND, hide = true)]
+    #[command(name = lockclock_warden::head::COMMAND, hide = true)]
     Warden,
-    #[command(name = launch::nodes::leftovers::SEND_COMMAND, hide = true)]
+    #[command(name = nodes::leftovers::SEND_COMMAND, hide = true)]
     SendRest,
-    #[command(name = launch::nodes::leftovers::SHOW_COMMAND, hide = true)]
+    #[command(name = nodes::leftovers::SHOW_COMMAND, hide = true)]
     ShowRest,
-    #[command(name = launch::nodes::leftovers::HOLD_COMMAND, hide = true)]
+    #[command(name = nodes::leftovers::HOLD_COMMAND, hide = true)]
     HoldInput,
-    #[command(name = launch::nodes::leftovers::ANSWER_COMMAND, hide = true)]
+    #[command(name = nodes::leftovers::ANSWER_COMMAND, hide = true)]
     AnswerCalls,
     /// Measure a workload on a cluster, checking every answer
     Bench {
@@ -124,12 +116,12 @@ impl Command {
             Self::Examine => doctor::serve(),
             Self::Manual { share } => manual::write(Cli::command(), &share),
             Self::Node(options) => options.serve(),
-            Self::Relay => launch::nodes::relay::serve(),
-            Self::Warden => launch::restart::head::serve(),
-            Self::SendRest => launch::nodes::leftovers::send(),
-            Self::ShowRest => launch::nodes::leftovers::show(),
-            Self::HoldInput => launch::nodes::leftovers::hold(),
-            Self::AnswerCalls => launch::nodes::leftovers::answer(),
+            Self::Relay => nodes::relay::serve(),
+            Self::Warden => lockclock_warden::head::serve(),
+            Self::SendRest => nodes::leftovers::send(),
+            Self::ShowRest => nodes::leftovers::show(),
+            Self::HoldInput => nodes::leftovers::hold(),
+            Self::AnswerCalls => nodes::leftovers::answer(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),
@@ -138,10 +130,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    launch::signals::await_children();
+    signals::await_children();
     lockclock_sys::address_space::lift_limits();
     let Cli { started_by, command } = Cli::parse();
-    let checked = started_by.as_deref().map_or(Ok(()), launch::nodes::ssh::check_version);
+    let checked = started_by.as_deref().map_or(Ok(()), nodes::ssh::check_version);
     ExitCode::from(checked.and_then(|()| command.execute()).unwrap_or_else(|error| {
         terminal::say(format_args!("{error:#}"));
         terminal::status_for(&error)

@@ -1,7 +1,7 @@
 //! The checks of one machine by itself.
 
 use super::Finding;
-use crate::units::show_size;
+use lockclock_launch::units::show_size;
 use lockclock_node::program::find_library;
 use lockclock_node::seal;
 use lockclock_sys::channel::{VERSION, VERSION_SECTION};

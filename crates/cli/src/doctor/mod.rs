@@ -7,13 +7,13 @@ mod machine;
 mod path;
 mod program;
 
-use crate::launch::cluster::{Cluster, Role};
-use crate::launch::nodes::relay::GREETING;
-use crate::launch::nodes::ssh;
-use crate::launch::setting::FIRST_PORTS;
-use crate::options::{self, Consistency};
-use crate::terminal::FAILED;
-use crate::threads;
+use lockclock_launch::cluster::{Cluster, Role};
+use lockclock_launch::nodes::relay::GREETING;
+use lockclock_launch::nodes::ssh;
+use lockclock_launch::options::{self, Consistency};
+use lockclock_launch::setting::FIRST_PORTS;
+use lockclock_launch::terminal::FAILED;
+use lockclock_launch::threads;
 use lockclock_marking::policy::Sharing;
 use lockclock_node::control;
 use lockclock_node::seal::random;
@@ -218,6 +218,6 @@ fn conclude(machines: &[(String, Vec<Finding>)]) -> u8 {
         ),
         _ => ("Jobs will run.\n", 0),
     };
-    crate::terminal::print(&(text + conclusion));
+    lockclock_launch::terminal::print(&(text + conclusion));
     status
 }

@@ -1,8 +1,8 @@
 //! The checks of the network from one machine to the next.
 
 use super::Finding;
-use crate::threads;
-use crate::units::show_time;
+use lockclock_launch::threads;
+use lockclock_launch::units::show_time;
 use lockclock_node::net::{MAX_MTU, header_bytes, route_mtu};
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};

@@ -1,8 +1,8 @@
 //! `lockclock doctor PROGRAM`: which of a program's files are marked, trusted and unknown, and what follows for its jobs.
 
-use crate::launch::preflight;
-use crate::terminal;
 use anyhow::{Context, bail};
+use lockclock_launch::preflight;
+use lockclock_launch::terminal;
 use lockclock_marking::class::{Class, classify_file, is_crates};
 use lockclock_marking::note;
 use lockclock_marking::policy::{Policy, Sharing};

@@ -1,57 +1,26 @@
 //! Starts a job, and stays with it to its end.
-//!
-//! The launcher is on the path of no lock and no page. It settles the job (`setting`), starts its `nodes`, gets
-//! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`,
-//! and perhaps a `profile` and a `trace`.
 
-pub mod cluster;
-mod dismissals;
-mod ends;
-mod event;
-mod idle;
-mod key;
-mod names;
-mod nearby;
-pub mod nodes;
-mod pipeline;
-mod ports;
-pub mod preflight;
-mod profile;
-mod races;
-mod record;
 mod rejoining;
-mod report;
-pub mod restart;
-pub mod setting;
-mod shape;
-pub mod signals;
-mod slurm;
-mod startup;
-mod stdin;
-mod supervisor;
-mod surroundings;
-mod trace;
-mod turns;
 
-use crate::logging;
-use crate::options::{OnFailure, RunOptions};
-use crate::status::socket;
-use crate::terminal::{self, say};
-use cluster::{Cluster, Role};
-use event::Event;
+use lockclock_launch::cluster::{self, Cluster, Role};
+use lockclock_launch::event::Event;
+use lockclock_launch::options::{OnFailure, RunOptions};
+use lockclock_launch::report::{Outcome, Report, ReportFile};
+use lockclock_launch::setting::Setting;
+use lockclock_launch::signals::{self, Scope};
+use lockclock_launch::status::socket;
+use lockclock_launch::supervisor::{self, Supervisor};
+use lockclock_launch::terminal::{self, say};
+use lockclock_launch::turns::Turn;
+use lockclock_launch::{ends, idle, logging, nodes, preflight, record, startup, stdin};
 use lockclock_node::program::find_program;
 use lockclock_protocol::job::{Ending, Mode};
-use report::{Outcome, Report, ReportFile};
-use setting::Setting;
-use signals::Scope;
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
-use supervisor::Supervisor;
 use tracing::info;
-use turns::Turn;
 
 /// Runs `program` (its path, then its arguments) as a job, and gives the job's exit status.
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
@@ -113,7 +82,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     let report = Arc::new(Report::prepare(options, &setting, file)?);
     let mut outcome = if setting.checkpoints.is_some() {
         setting.ends = ends::Ends::own(setting.data.is_some());
-        restart::run(setting.clone(), &report)
+        lockclock_warden::run(setting.clone(), &report)
     } else {
         supervise(&setting, &report, options.quiet)
     }?;
@@ -129,7 +98,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     report.deliver(outcome)?;
     // A refusal changes nothing.
     if ![0, Ending::FAILED].contains(&status) {
-        restart::note_last_length(&setting)
+        lockclock_warden::note_last_length(&setting)
             .unwrap_or_else(|error| info!("the output's length is not noted: {error}"));
     }
     Ok(status as u8)

@@ -3,12 +3,12 @@
 //! Why it is safe. Such a command's nodes and warden refuse a place in a job that they have not founded, and a waiting command only
 //! listens and enquires. Its [`Record`] spares it that first try, and gives it its [`Standing`] towards a job that has not formed.
 
-use super::record::{self, Record};
-use super::setting::Setting;
-use super::{restart, turns};
-use crate::terminal::say;
-use crate::threads;
 use anyhow::Context;
+use lockclock_launch::record::{self, Record};
+use lockclock_launch::setting::Setting;
+use lockclock_launch::terminal::say;
+use lockclock_launch::threads;
+use lockclock_launch::turns;
 use lockclock_node::enquiry::Enquiry;
 use lockclock_node::standing::Standing;
 use lockclock_protocol::Slot;
@@ -125,7 +125,7 @@ fn listen(setting: &Setting, machine: u16) -> anyhow::Result<io::Result<Enquirer
             Enquiry::new(Slot(setting.slots_of(machine).start), setting.plan()?, &setting.program[0]);
         return Ok(enquiry.map(|mut it| Box::new(move || it.ask(GAP)) as Enquirer));
     }
-    Ok(restart::overhear(setting.clone(), machine)?.map(|beats| {
+    Ok(lockclock_warden::overhear(setting.clone(), machine)?.map(|beats| {
         Box::new(move || {
             thread::sleep(GAP);
             Ok(beats.try_iter().collect())

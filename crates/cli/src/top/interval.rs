@@ -1,6 +1,6 @@
 //! What a job did between two pictures.
 
-use crate::status::picture::{NodePicture, Picture, WaitPicture};
+use lockclock_launch::status::picture::{NodePicture, Picture, WaitPicture};
 use lockclock_node::figures::Waits;
 
 /// The latest picture, and the one before unless the interval is the job's whole life.

@@ -3,9 +3,9 @@
 mod interval;
 mod screen;
 
-use crate::status::Choice;
-use crate::status::socket::Unsettled;
 use interval::Interval;
+use lockclock_launch::status::Choice;
+use lockclock_launch::status::socket::Unsettled;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use std::io::{self, IsTerminal};
@@ -27,7 +27,7 @@ pub fn watch(choice: &Choice) -> anyhow::Result<u8> {
     let ended = show(&mut ratatui::try_init()?, &choice, Interval::from_start(first));
     ratatui::restore();
     if ended? {
-        crate::terminal::say("the job has ended");
+        lockclock_launch::terminal::say("the job has ended");
     }
     Ok(0)
 }

@@ -1,8 +1,8 @@
 //! The panels of `top`.
 
 use super::interval::Interval;
-use crate::status::picture::NodePicture;
-use crate::units::{show_count, show_size, show_time};
+use lockclock_launch::status::picture::NodePicture;
+use lockclock_launch::units::{show_count, show_size, show_time};
 use ratatui::Frame;
 use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::Layout;

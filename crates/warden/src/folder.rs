@@ -1,0 +1,303 @@
+//! One machine's folder of `--data`, which holds a copy of what its warden keeps in memory.
+//!
+//! Why it is safe. Shares are on disk before their checkpoint is committed, and the commit before its output is shown.
+//! A record of the undo log is on disk before its change is made. Each entry has a hash, and a file that fails it counts as
+//! missing, so that another machine's copy is used. Only the log's last entry may be cut short, or end in zeroes: its change was never made.
+//! Each file begins with its job's [`Label`] and origin, so no job goes on from another's, or overwrites it.
+
+use super::keepers::{Keepers, Search};
+use super::label::Label;
+use super::writes::{Paced, Writes};
+use lockclock_launch::terminal::say;
+use lockclock_node::claim::{Claim, FolderError};
+use lockclock_node::seal::fingerprint;
+use lockclock_protocol::restart::{
+    CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares, Showing,
+};
+use rustix::fs::OFlags;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, OnceLock};
+
+/// The heritage, and after it each later part of the undo log.
+const HERITAGE: &str = "heritage";
+const SHOWN: &str = "shown";
+const SHARE: &str = "share-";
+/// How the names of the folders begin. Each ends in its machine's place in the host list.
+const MACHINE: &str = "machine-";
+/// How the name of a file ends until it is whole.
+const DRAFT: &str = ".new";
+
+/// The folder.
+pub struct Folder {
+    claim: Claim,
+    machine: u16,
+    /// Those that it has read besides, of machines that had other places then.
+    adopted: Mutex<Vec<Claim>>,
+    pub writes: Writes,
+    pub label: Label,
+    search: Mutex<Search>,
+    /// That of the first file that was read, or why this job may not use that file.
+    origin: OnceLock<Result<u64, String>>,
+}
+
+/// An entry is its length, that with every bit flipped, a hash, and the bytes.
+fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(entry).map_err(io::Error::other)?;
+    let length = bytes.len() as u64;
+    file.write_all(&[&length.to_le_bytes()[..], &(!length).to_le_bytes(), &fingerprint(&bytes)].concat())?;
+    file.write_all(&bytes)
+}
+
+fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
+    let (mut lengths, mut hash) = ([[0; 8]; 2], [0; 32]);
+    file.read_exact(lengths.as_flattened_mut()).and_then(|()| file.read_exact(&mut hash))?;
+    let [length, flipped] = lengths.map(u64::from_le_bytes);
+    let mut bytes = vec![0; if length == !flipped { length as usize } else { 0 }];
+    file.read_exact(&mut bytes)?;
+    match postcard::from_bytes(&bytes) {
+        Ok(value) if fingerprint(&bytes) == hash => Ok(value),
+        _ => Err(io::Error::other("it is damaged")),
+    }
+}
+
+/// Whether the entry at `start` is the last, and a power cut has left zeroes for all of it or for its last sectors.
+fn is_unwritten(file: &mut (impl Read + Seek), start: u64) -> io::Result<bool> {
+    const SECTOR: u64 = 512;
+    let mut rest = Vec::new();
+    file.seek(SeekFrom::Start(start)).and_then(|_| file.read_to_end(&mut rest))?;
+    let Some(last) = rest.iter().rposition(|&byte| byte != 0) else { return Ok(true) };
+    rest.truncate(((start + last as u64 + 1).next_multiple_of(SECTOR) - start) as usize);
+    Ok(next::<()>(&mut &rest[..]).is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof))
+}
+
+impl Folder {
+    pub fn open(data: &Path, machine: u16, label: Label) -> Result<Self, FolderError> {
+        let (claim, (adopted, writes, origin)) =
+            (Claim::take(data.join(format!("{MACHINE}{machine}")))?, Default::default());
+        Ok(Self { claim, machine, adopted, writes, label, search: Mutex::new(Search::new()), origin })
+    }
+
+    pub fn search(&self) -> MutexGuard<'_, Search> {
+        self.search.lock().expect("a panic aborts")
+    }
+
+    /// Makes a file whole or not at all.
+    fn write(
+        &self,
+        name: &str,
+        origin: u64,
+        fill: impl FnOnce(&mut Paced) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.claim.create(name, &format!("{name}{DRAFT}"), |file| {
+            let file = &mut self.writes.pace(file);
+            append(file, &(&self.label, origin)).and_then(|()| fill(file))
+        })
+    }
+
+    /// What `take` makes of a file. Nothing if there is none, or, after a warning, if it is of no use.
+    fn read<T>(
+        &self,
+        claim: &Claim,
+        name: &str,
+        take: impl FnOnce(&mut BufReader<File>) -> io::Result<T>,
+    ) -> Option<T> {
+        let warn = |error: &io::Error| {
+            say(format_args!("{} is not used: {error}", claim.path().join(name).display()))
+        };
+        let mut file = match claim.open(name, OFlags::RDONLY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return None,
+            file => BufReader::new(file.inspect_err(warn).ok()?),
+        };
+        let header = next::<(Label, u64)>(&mut file);
+        let origin =
+            header.map(|(label, origin)| self.label.objection(&label, claim.path()).map_or(Ok(origin), Err));
+        let read = match origin {
+            Err(error) => Err(error),
+            Ok(origin) if *self.origin.get_or_init(|| origin.clone()) != origin => {
+                Err(io::Error::other("it is another job's"))
+            }
+            // The job ends for this, and says so once.
+            Ok(Err(_)) => return None,
+            Ok(Ok(_)) => take(&mut file),
+        };
+        read.inspect_err(warn).ok()
+    }
+
+    fn share_names(claim: &Claim) -> io::Result<Vec<String>> {
+        Ok(claim.names()?.into_iter().filter(|name| name.starts_with(SHARE)).collect())
+    }
+
+    fn prefix(checkpoint: CheckpointId) -> String {
+        format!("{SHARE}{}-{}-", checkpoint.incarnation, checkpoint.attempt)
+    }
+
+    /// Writes all of a share, however little of it has changed.
+    pub fn keep_share(&self, incarnation: &Incarnation, id: ShareId, share: &Share) -> io::Result<()> {
+        let name = format!("{}{}", Self::prefix(id.0), id.1);
+        self.write(&name, incarnation.origin, |file| {
+            share.pieces(id, None).0.try_for_each(|piece| append(file, &piece))
+        })
+    }
+
+    /// Writes the heritage as it stands in an incarnation, and removes the shares that it does not need.
+    pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
+        self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
+        let needed =
+            heritage.earlier_id().into_iter().chain([heritage.manifest.resumes_from()]).map(Self::prefix);
+        let mut others = Self::share_names(&self.claim)?
+            .into_iter()
+            .filter(|name| !needed.clone().any(|it| name.starts_with(&it)));
+        others.try_for_each(|name| self.claim.remove(&name))?;
+        // What this machine is to hold of them is in its own folder by now.
+        let adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
+        for claim in adopted {
+            if !Self::is_of_other_job(&claim, incarnation.origin, false)? {
+                let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
+                claim.names()?.into_iter().filter(is_ours).try_for_each(|name| claim.remove(&name))?;
+                claim.sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn keep_records(&self, interval: CheckpointId, records: &[Record]) -> io::Result<()> {
+        let file = self.claim.open(HERITAGE, OFlags::WRONLY | OFlags::APPEND)?;
+        let file = &mut self.writes.pace(&file);
+        append(file, &(interval, records)).and_then(|()| file.flush())
+    }
+
+    pub fn keep_shown(
+        &self,
+        incarnation: &Incarnation,
+        (bytes, showing): (u64, Showing),
+        keepers: &Keepers,
+    ) -> io::Result<()> {
+        self.write(SHOWN, incarnation.origin, |file| append(file, &(bytes, showing, keepers)))
+    }
+
+    /// All that an earlier job has left for this machine, which is one of so many.
+    pub fn saved(&self, machines: u16, wants_earlier: bool, may_be_new: bool) -> Saved {
+        let mut adopted = self.adopted.lock().expect("a panic aborts");
+        // One that is in use is being read by its own machine.
+        let warn = |error: &FolderError| {
+            if !matches!(error, FolderError::InUse(_)) {
+                say(error);
+            }
+        };
+        adopted.extend(self.orphans(machines).into_iter().flat_map(|it| Claim::take(it).inspect_err(warn)));
+        let claims = || [&self.claim].into_iter().chain(&*adopted);
+        let progress =
+            |(incarnation, it): &(u32, Heritage)| (*incarnation, it.manifest.id, it.undo.records().count());
+        let heritage = claims().filter_map(|claim| self.heritage(claim)).max_by_key(progress);
+        let mut shares = Shares::default();
+        let unwanted = heritage.as_ref().filter(|_| !wants_earlier).and_then(|it| it.1.earlier_id());
+        claims().for_each(|claim| self.read_shares(claim, unwanted, &mut shares));
+        // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
+        let end =
+            heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
+        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next::<(u64, Showing, Keepers)>));
+        let (shown, showing, keepers) =
+            counts.filter(|it| end.is_none_or(|end| it.0 <= end)).max_by_key(|it| it.0).unwrap_or_default();
+        self.search().earlier = keepers;
+        // Shares are written only after a heritage, so that has been lost if there are any.
+        let is_used = |name: &String| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT);
+        let is_new =
+            may_be_new && claims().all(|claim| claim.names().is_ok_and(|all| !all.iter().any(is_used)));
+        Saved {
+            heritage,
+            origin: self.origin.get().cloned(),
+            shares,
+            shown,
+            showing,
+            wants_earlier,
+            is_new,
+            is_adopted: !adopted.is_empty(),
+        }
+    }
+
+    /// The other folders of `--data` that this machine is to read, since the host list has changed.
+    ///
+    /// On a shared disk, those beyond the end of the list are dealt round. A machine that finds just one folder, and not
+    /// under its own number, has a disk of its own. That is unless the others' are all missing, and then the lock decides.
+    fn orphans(&self, machines: u16) -> Vec<PathBuf> {
+        let data = self.claim.path().parent().unwrap_or(Path::new("."));
+        let number = |entry: fs::DirEntry| {
+            let number = entry.file_name().to_str()?.strip_prefix(MACHINE)?.parse::<u16>().ok()?;
+            entry.path().join(HERITAGE).exists().then_some(number)
+        };
+        let used = Vec::from_iter(fs::read_dir(data).into_iter().flatten().flatten().filter_map(number));
+        let is_for_me = |&&number: &&u16| {
+            number != self.machine
+                && (used.len() == 1 || number >= machines && number % machines == self.machine)
+        };
+        used.iter().filter(is_for_me).map(|number| data.join(format!("{MACHINE}{number}"))).collect()
+    }
+
+    /// With the last incarnation that this machine was in.
+    fn heritage(&self, claim: &Claim) -> Option<(u32, Heritage)> {
+        self.read(claim, HERITAGE, |file| {
+            let (incarnation, mut heritage): (_, Heritage) = next(file)?;
+            loop {
+                let start = file.stream_position()?;
+                match next(file) {
+                    Ok((interval, records)) => heritage.undo.add(interval, records),
+                    Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_unwritten(file, start)? => {
+                        return Ok((incarnation, heritage));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        })
+    }
+
+    fn read_shares(&self, claim: &Claim, unwanted: Option<CheckpointId>, shares: &mut Shares) {
+        let warn = |error: &io::Error| say(format_args!("{} is not used: {error}", claim.path().display()));
+        let names = Self::share_names(claim).inspect_err(warn).unwrap_or_default();
+        let is_wanted = |name: &String| unwanted.is_none_or(|it| !name.starts_with(&Self::prefix(it)));
+        for name in names.into_iter().filter(|name| !name.ends_with(DRAFT) && is_wanted(name)) {
+            self.read(claim, &name, |file| {
+                while !file.fill_buf()?.is_empty() {
+                    shares.take(next(file)?);
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,
+    /// so for it one that cannot be read counts too.
+    pub fn has_other_job(&self, origin: u64, is_new: bool) -> io::Result<bool> {
+        Ok(Self::is_of_other_job(&self.claim, origin, is_new)? || is_new && self.has_other_job_beside(origin))
+    }
+
+    /// Whether such a job has left a folder here under another number, as it does if the hosts came in another order.
+    /// What cannot be read is of no use to `--resume` either.
+    fn has_other_job_beside(&self, origin: u64) -> bool {
+        let data = self.claim.path().parent().unwrap_or(Path::new("."));
+        let is_others = |entry: fs::DirEntry| {
+            let header = || next::<(Label, u64)>(&mut File::open(entry.path().join(HERITAGE))?);
+            entry.file_name().to_string_lossy().starts_with(MACHINE)
+                && header().is_ok_and(|(_, its)| its != origin)
+        };
+        fs::read_dir(data).into_iter().flatten().flatten().any(is_others)
+    }
+
+    fn is_of_other_job(claim: &Claim, origin: u64, is_new: bool) -> io::Result<bool> {
+        let is_others = |name: &String| {
+            let header =
+                claim.open(name, OFlags::RDONLY).and_then(|mut file| next::<(Label, u64)>(&mut file));
+            header.is_ok_and(|(_, its)| its != origin)
+        };
+        let mut names = claim.names()?;
+        names.retain(|name| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT));
+        // A job that resumes has passed over stray shares beside a heritage of its own.
+        if names.iter().any(|name| name == HERITAGE) {
+            names = vec![HERITAGE.into()];
+        }
+        Ok(names.iter().any(|name| is_new || is_others(name)))
+    }
+}

@@ -1,0 +1,509 @@
+//! The command that starts every warden, here or over ssh. It keeps nothing but its place in the job's output.
+//!
+//! Each piece of output says where it belongs, so one that a new initiator sends again is shown only once.
+
+use super::input;
+use super::streams::{Down, Streams, Up, tell};
+use super::{outage, warden};
+use anyhow::{Context, bail};
+use lockclock_launch::cluster::Role;
+use lockclock_launch::event::Interrupted;
+use lockclock_launch::nodes::console::{
+    Cut, outlives_reader, sync_output, write_output, write_output_in_steps,
+};
+use lockclock_launch::nodes::leftovers::{self, Farewell};
+use lockclock_launch::nodes::local::{end_all_that_can_die, raise_descriptor_limit};
+use lockclock_launch::nodes::relay::GREETING;
+use lockclock_launch::nodes::tether::BEAT_GAP;
+use lockclock_launch::nodes::{self, ssh};
+use lockclock_launch::report::{Outcome, Report};
+use lockclock_launch::setting::Setting;
+use lockclock_launch::signals::{self, Scope};
+use lockclock_launch::status::picture::Picture;
+use lockclock_launch::status::socket;
+use lockclock_launch::stdin::{self, Appetite};
+use lockclock_launch::stopwatch::Stopwatch;
+use lockclock_launch::surroundings::Surroundings;
+use lockclock_launch::terminal::say;
+use lockclock_launch::threads;
+use lockclock_node::control;
+use lockclock_protocol::job::Ending;
+use lockclock_protocol::restart::{Agreement, unshown};
+use lockclock_sys::descendants::{adopt_orphans, children};
+use lockclock_sys::warden::receive;
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGPIPE, SIGTERM};
+use signal_hook::iterator::Signals;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+/// The hidden subcommand that is a warden.
+pub const COMMAND: &str = "warden";
+/// How long wardens that have nothing left to show get to leave, once one has reported the end.
+const CLOSING_PATIENCE: Duration = Duration::from_millis(300);
+/// The longest that the loop sleeps.
+const TICK: Duration = Duration::from_millis(100);
+
+/// The threads that wait for the reader of standard error. Their wardens cannot be expected to leave meanwhile.
+static WRITERS: AtomicUsize = AtomicUsize::new(0);
+
+/// The head's first message to a warden.
+#[derive(Serialize, Deserialize)]
+struct Start {
+    setting: Setting,
+    surroundings: Surroundings,
+}
+
+enum Event {
+    Up(u16, Up),
+    /// A warden's messages have ended.
+    Gone(u16),
+    /// So have its errors, and they have all been shown.
+    Closed(u16),
+    /// Or else they have ended with this.
+    Left(u16, Sequel),
+    Query(UnixStream),
+    Signal(i32),
+}
+
+/// What stays of a machine whose warden has left the program's children running.
+struct Sequel {
+    /// Those of this command's children that are to be spared.
+    processes: Vec<Pid>,
+    /// The connection, if their output follows on it.
+    output: Option<ChildStdout>,
+}
+
+/// The head's loop.
+struct Head<'a> {
+    setting: &'a Setting,
+    report: &'a Report,
+    wardens: Vec<Sender<Down>>,
+    /// The machines whose wardens have yet to speak, those whose wardens may speak again, and those that may yet show errors.
+    unheard: BTreeSet<u16>,
+    living: BTreeSet<u16>,
+    open: BTreeSet<u16>,
+    /// The machines that the job has started without, each with whether it has answered since.
+    absent: BTreeMap<u16, bool>,
+    /// The machines that ran the job at its end.
+    members: Vec<u16>,
+    /// Those that have children of the program's and have yet to leave them, and what the others have left.
+    parents: BTreeSet<u16>,
+    sequels: Vec<Sequel>,
+    /// To be removed at the end, in case their wardens have died.
+    stashes: Vec<std::path::PathBuf>,
+    /// Bytes of output.
+    shown: u64,
+    /// The latest incarnation to have changed what was shown.
+    last_rewriter: u32,
+    is_adjourning: bool,
+    /// The same with `--data`, but set even while the loop waits for the reader of the output.
+    has_sigterm: Arc<AtomicBool>,
+    /// That reader has been given up since.
+    is_stalled: bool,
+    /// Who wants a picture, and the warden that has been asked for it.
+    query: Option<(Vec<UnixStream>, u16, Stopwatch)>,
+    end: Option<Outcome>,
+}
+
+/// Runs the job to its end.
+pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
+    adopt_orphans();
+    raise_descriptor_limit();
+    let (strangers, (sender, events)) = (children(), mpsc::channel());
+    if setting.data.is_some() {
+        forward_sigterm(sender.clone())?;
+    }
+    let (mut sequels, mut stashes) = (Vec::new(), Vec::new());
+    let outcome = Head::start(setting, report, &sender).and_then(|mut head| {
+        let outcome = head.follow(&events);
+        (sequels, stashes) = (head.sequels, head.stashes);
+        outcome
+    });
+    let masters = if setting.cluster.role == Role::Head { ssh::masters_in_background() } else { Vec::new() };
+    let spared = sequels.iter().flat_map(|it| it.processes.iter().copied()).chain(masters);
+    end_all_that_can_die(&Vec::from_iter(strangers.into_iter().chain(spared)));
+    super::files::stash::remove(&stashes);
+    sequels.into_iter().filter_map(|it| it.output).for_each(leftovers::leave_to_show);
+    outcome
+}
+
+/// Has the loop hear of the SIGTERM by which a job with `--data` adjourns.
+fn forward_sigterm(events: Sender<Event>) -> io::Result<()> {
+    let mut signals = Signals::new([SIGTERM])?;
+    // The loop may have ended, and its last words be waiting for the reader.
+    threads::spawn(move || signals.forever().for_each(|signal| drop(events.send(Event::Signal(signal)))));
+    Ok(())
+}
+
+/// The loop takes no signal while it waits for the reader of the output. The command then dies, and the wardens end with their connections.
+fn interrupt(events: &Sender<Event>, signal: i32) {
+    let _ = events.send(Event::Signal(signal));
+    thread::sleep(signals::PATIENCE);
+    while !lockclock_sys::descriptor::is_output_full() {
+        thread::sleep(signals::PATIENCE);
+    }
+}
+
+fn tell_all(wardens: &[Sender<Down>], down: &Down) {
+    // A warden that is gone misses it.
+    wardens.iter().for_each(|it| drop(it.send(down.clone())));
+}
+
+/// Whether this command's own SIGTERM is about to follow.
+fn is_terminated(events: &Receiver<Event>) -> bool {
+    let start = Instant::now();
+    let next = || events.recv_timeout(CLOSING_PATIENCE.checked_sub(start.elapsed())?).ok();
+    std::iter::from_fn(next).any(|event| matches!(event, Event::Signal(SIGTERM)))
+}
+
+impl<'a> Head<'a> {
+    fn start(setting: &'a Setting, report: &'a Report, events: &Sender<Event>) -> anyhow::Result<Self> {
+        // Emulated machines' wardens answer `status` here themselves.
+        if setting.cluster.role == Role::Head {
+            let events = events.clone();
+            socket::listen(&setting.name, move |asker| drop(events.send(Event::Query(asker))))?;
+        }
+        let machines = BTreeSet::from_iter(0..setting.job.machines);
+        let surroundings = Surroundings::own(nodes::environment(setting))?;
+        let wardens = machines.iter().map(|&machine| start(setting, &surroundings, machine, events.clone()));
+        let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
+        let (readers, signalled) = (wardens.clone(), wardens.clone());
+        let (pass_on, events) = (move |signal| tell_all(&signalled, &Down::Signal(signal)), events.clone());
+        signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, signal));
+        // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
+        let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
+        input::read(
+            setting.ends.input.as_ref(),
+            if resumes { Appetite::Eager } else { Appetite::Sparing },
+            setting.data.is_some(),
+            move |offset, bytes, rest| tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest)),
+        );
+        let has_sigterm = Arc::<AtomicBool>::default();
+        if setting.data.is_some() {
+            signal_hook::flag::register(SIGTERM, has_sigterm.clone())?;
+        }
+        Ok(Self {
+            setting,
+            report,
+            wardens,
+            unheard: machines.clone(),
+            living: machines.clone(),
+            open: machines,
+            absent: BTreeMap::new(),
+            members: Vec::new(),
+            parents: BTreeSet::new(),
+            sequels: Vec::new(),
+            stashes: Vec::new(),
+            shown: 0,
+            last_rewriter: 0,
+            is_adjourning: false,
+            has_sigterm,
+            is_stalled: false,
+            query: None,
+            end: None,
+        })
+    }
+
+    fn host(&self, machine: u16) -> &str {
+        &self.setting.cluster.hosts[usize::from(machine)].name
+    }
+
+    fn follow(&mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
+        let mut quiet = Stopwatch::start();
+        while !self.open.is_empty() && !self.is_out_of_patience(quiet.elapsed())? {
+            let event = events.recv_timeout(TICK).ok();
+            let is_progress = match &event {
+                Some(Event::Up(machine, _)) if self.end.is_none() => {
+                    self.admit_if_late(*machine);
+                    self.unheard.remove(machine) || self.unheard.is_empty()
+                }
+                None | Some(Event::Up(_, Up::Beat) | Event::Query(_)) => false,
+                Some(_) => true,
+            };
+            if let Some(event) = event
+                && let Some(signal) = self.handle(event, events)?
+            {
+                return Ok(Outcome::interrupted(Interrupted(signal)));
+            }
+            if is_progress || WRITERS.load(Relaxed) > 0 {
+                quiet = Stopwatch::start();
+            }
+            if self.query.as_mut().is_some_and(|(.., waited)| waited.elapsed() > socket::PATIENCE / 4) {
+                self.ask_next();
+            }
+        }
+        let remedy = match self.setting.data {
+            Some(_) => "run the same command with --resume to go on",
+            None => "its checkpoint is lost",
+        };
+        let ending = Ending::failed(format!("every machine is gone from the job; {remedy}"));
+        Ok(self.end.take().unwrap_or(Outcome { ending, picture: None, has_left: false }))
+    }
+
+    /// Whether to wait no longer for wardens to leave, when nothing has moved for so long.
+    fn is_out_of_patience(&mut self, quiet: Duration) -> anyhow::Result<bool> {
+        let is_remote = self.setting.cluster.role == Role::Head;
+        if self.end.is_none() {
+            if let Some(&machine) = self.unheard.first()
+                && is_remote
+                && quiet > ssh::PATIENCE
+            {
+                let reason = ssh::no_answer(self.host(machine));
+                anyhow::ensure!(self.start_without(machine), reason);
+                say(reason);
+            }
+            return Ok(false);
+        }
+        // Emulated machines write their errors themselves, before the job can end. After a last checkpoint all write to their folders.
+        let is_awaited = |it: &&u16| {
+            (is_remote || self.is_adjourning || self.parents.contains(it)) && self.open.contains(it)
+        };
+        let Some(&awaited) = self.members.iter().find(is_awaited) else {
+            return Ok(quiet > CLOSING_PATIENCE);
+        };
+        let is_late = quiet > ssh::patience(self.setting.job.failure_timeout);
+        if is_late {
+            say(format_args!("{} was lost as the job ended, with any last errors", self.host(awaited)));
+        }
+        Ok(is_late)
+    }
+
+    /// Has the wardens form the job without a machine that has never answered, if they may.
+    fn start_without(&mut self, machine: u16) -> bool {
+        let (job, is_resuming) = (&self.setting.job, self.setting.data.as_ref().is_some_and(|it| it.resume));
+        let may = self.setting.cluster.role == Role::Head
+            && Agreement::may_form_without(self.absent.len() + 1, job.machines, is_resuming);
+        if may {
+            say(format_args!("starting without {}", self.host(machine)));
+            self.absent.insert(machine, false);
+            for machines in [&mut self.unheard, &mut self.living, &mut self.open] {
+                machines.remove(&machine);
+            }
+            tell_all(&self.wardens, &Down::Shun(machine));
+        }
+        may
+    }
+
+    fn admit_if_late(&mut self, machine: u16) {
+        if let Some(has_answered @ false) = self.absent.get_mut(&machine) {
+            *has_answered = true;
+            self.living.insert(machine);
+            self.open.insert(machine);
+            tell_all(&self.wardens, &Down::Admit(machine));
+            say(format_args!("{} has answered after all, and waits as a spare", self.host(machine)));
+        }
+    }
+
+    /// Gives the signal as if by which the job is to end at once, if any.
+    fn handle(&mut self, event: Event, events: &Receiver<Event>) -> anyhow::Result<Option<i32>> {
+        match event {
+            Event::Up(_, Up::Output(..)) if self.is_stalled => {}
+            Event::Up(_, Up::Output(offset, bytes)) => {
+                let rest = unshown(&bytes, offset, self.shown);
+                match write_output_in_steps(rest, drop, || self.has_sigterm.load(Relaxed)) {
+                    Ok(()) => {}
+                    Err(Cut::Stalled(count)) => {
+                        self.is_stalled = true;
+                        tell_all(&self.wardens, &Down::Adjourn);
+                        tell_all(&self.wardens, &Down::OutputStalled(self.shown.max(offset) + count as u64));
+                        return Ok(None);
+                    }
+                    Err(Cut::Broken(count)) if self.is_adjourning || outlives_reader() => {
+                        tell_all(&self.wardens, &Down::OutputCut(count == 0));
+                        return Ok(None);
+                    }
+                    Err(Cut::Broken(_)) => return Ok(Some(SIGPIPE)),
+                }
+                self.shown = self.shown.max(offset + bytes.len() as u64);
+                match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {
+                    Ok(()) => tell_all(&self.wardens, &Down::Shown(self.shown)),
+                    Err(reason) => self.handle_end(Ending::failed(reason), None),
+                }
+            }
+            Event::Up(_, Up::Unheld(bytes)) => {
+                return Ok((!write_output(&bytes) && !outlives_reader()).then_some(SIGPIPE));
+            }
+            // An initiator that has been replaced must not undo its successor's.
+            Event::Up(_, Up::Rewrite(number, _)) if number < self.last_rewriter => {}
+            Event::Up(_, Up::Rewrite(number, rewrite)) => {
+                match nodes::rewrites::commit(&rewrite, self.setting.data.is_some()) {
+                    Ok(()) => {
+                        self.last_rewriter = number;
+                        tell_all(&self.wardens, &Down::Rewritten(number));
+                    }
+                    Err(reason) => self.handle_end(Ending::failed(reason), None),
+                }
+            }
+            Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
+            Event::Up(_, Up::Beat | Up::Stage(..)) => {}
+            Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
+            Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
+            Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),
+            Event::Left(machine, sequel) => {
+                self.living.remove(&machine);
+                self.parents.remove(&machine);
+                self.members.retain(|&it| it != machine);
+                self.sequels.push(sequel);
+            }
+            Event::Up(machine, Up::Picture(json)) => self.handle_picture(machine, json.into_vec()),
+            Event::Up(_, Up::Stash(path)) => self.stashes.push(path.into()),
+            Event::Up(_, Up::Members(machines)) => self.members = machines,
+            Event::Up(_, Up::Ended(ending, json)) => self.handle_end(ending, json),
+            // The job may not be able to start without it, which is decided once its errors have been shown.
+            Event::Gone(machine) if self.unheard.contains(&machine) => _ = self.living.remove(&machine),
+            Event::Gone(machine) => {
+                self.living.remove(&machine);
+                // If only the connection is lost, that warden goes on, and would send its output into nothing.
+                tell_all(&self.wardens, &Down::Shun(machine));
+            }
+            Event::Closed(machine) if self.unheard.contains(&machine) && self.end.is_none() => {
+                // A signal for every process may end a warden that has only just been started.
+                if self.is_adjourning || self.setting.data.is_some() && is_terminated(events) {
+                    return Ok(Some(SIGTERM));
+                }
+                if !self.start_without(machine) {
+                    bail!("the job cannot start without {}", self.host(machine));
+                }
+            }
+            Event::Closed(machine) => _ = self.open.remove(&machine),
+            Event::Query(asker) => match &mut self.query {
+                Some((askers, ..)) => askers.push(asker),
+                None => self.ask(vec![asker], 0),
+            },
+            // `timeout` and batch scripts send it more than once.
+            Event::Signal(SIGTERM) if self.setting.data.is_some() && !signals::has_given_up() => {
+                if !std::mem::replace(&mut self.is_adjourning, true) {
+                    signals::note_adjourning();
+                    tell_all(&self.wardens, &Down::Adjourn);
+                }
+            }
+            Event::Signal(signal) => return Ok(Some(signal)),
+        }
+        Ok(None)
+    }
+
+    fn handle_end(&mut self, ending: Ending, json: Option<String>) {
+        if self.end.is_none() {
+            tell_all(&self.wardens, &Down::End(ending.clone()));
+        }
+        let end = self.end.get_or_insert(Outcome { ending, picture: None, has_left: false });
+        let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
+        end.picture = pictures.chain(end.picture.take()).max_by_key(|it: &Picture| it.nodes_reporting);
+    }
+
+    /// Asks the first living warden from this machine on for a picture. If there is none, the askers get none.
+    fn ask(&mut self, askers: Vec<UnixStream>, first: u16) {
+        let mut living = self.living.range(first..).copied();
+        let asked = living.find(|&machine| self.wardens[usize::from(machine)].send(Down::Query).is_ok());
+        self.query = asked.map(|machine| (askers, machine, Stopwatch::start()));
+    }
+
+    fn ask_next(&mut self) {
+        if let Some((askers, asked, _)) = self.query.take() {
+            self.ask(askers, asked + 1);
+        }
+    }
+
+    fn handle_picture(&mut self, machine: u16, json: Vec<u8>) {
+        match self.query.take_if(|(_, asked, _)| *asked == machine) {
+            Some((askers, ..)) if json.is_empty() => self.ask(askers, machine + 1),
+            Some((askers, ..)) => socket::send(askers, json),
+            None => {}
+        }
+    }
+}
+
+fn start(
+    setting: &Setting,
+    surroundings: &Surroundings,
+    machine: u16,
+    events: Sender<Event>,
+) -> anyhow::Result<Sender<Down>> {
+    let mut child = spawn(setting, machine)?;
+    let pid = Pid::from_child(&child);
+    let (mut stdin, mut stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
+    let errors = child.stderr.take().map(|stderr| threads::spawn(move || show_errors(stderr)));
+    let mut own = setting.clone();
+    own.cluster.role = Role::Member(machine);
+    let start = Start { setting: own, surroundings: surroundings.clone() };
+    let (sender, downs) = mpsc::channel::<Down>();
+    threads::spawn(move || {
+        control::send(&mut stdin, &start)?;
+        loop {
+            match downs.recv_timeout(BEAT_GAP) {
+                Ok(down) => control::send(&mut stdin, &down)?,
+                Err(RecvTimeoutError::Timeout) => control::send(&mut stdin, &Down::Beat)?,
+                Err(RecvTimeoutError::Disconnected) => return io::Result::Ok(()),
+            }
+        }
+    });
+    threads::spawn(move || {
+        let mut farewell = None;
+        for up in ssh::messages(&mut stdout) {
+            if let Up::Left(last) = up {
+                farewell = Some(last);
+                break;
+            }
+            // The loop may be waiting for the reader of the output.
+            if let Up::Stage(incarnation, stage) = up {
+                signals::note_stage_in(incarnation, stage);
+            }
+            events.send(Event::Up(machine, up))?;
+        }
+        events.send(farewell.map_or(Event::Gone(machine), |Farewell { processes, has_output }| {
+            let processes = processes.into_iter().filter_map(Pid::from_raw).chain([pid]).collect();
+            Event::Left(machine, Sequel { processes, output: has_output.then_some(stdout) })
+        }))?;
+        errors.into_iter().for_each(|errors| errors.join().expect("a panic aborts"));
+        events.send(Event::Closed(machine))
+    });
+    Ok(sender)
+}
+
+fn show_errors(mut stderr: ChildStderr) {
+    let mut buffer = vec![0; 1 << 16];
+    while let Ok(count @ 1..) = stderr.read(&mut buffer) {
+        WRITERS.fetch_add(1, Relaxed);
+        // There is nowhere to tell of a failure to write errors.
+        let _ = io::stderr().write_all(&buffer[..count]);
+        WRITERS.fetch_sub(1, Relaxed);
+    }
+}
+
+fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
+    if setting.cluster.role == Role::Head {
+        let host = &setting.cluster.hosts[usize::from(machine)].name;
+        let start = if setting.data.is_some() { ssh::start_outliving_sigterm } else { ssh::start };
+        return start(host, COMMAND, ssh::patience(setting.job.failure_timeout) + outage::PATIENCE);
+    }
+    let mut command = Command::new(env::current_exe()?);
+    command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.spawn().context("cannot start a machine's warden; check `ulimit -u` and `ulimit -n`")
+}
+
+/// Is a warden for the head at the other end of standard input and output.
+pub fn serve() -> anyhow::Result<u8> {
+    io::stdout().write_all(GREETING.as_bytes())?;
+    let Start { setting, surroundings } =
+        receive(io::stdin()).context("a warden is started by `lockclock run`")?;
+    signals::start(setting.data.is_some());
+    signals::follow_head();
+    let environment = surroundings.enter()?;
+    lockclock_launch::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
+    let report = Box::new(|progress| tell(&Up::Progress(progress)));
+    let (Outcome { ending, picture, .. }, leftovers) =
+        warden::run(setting.with_environment(environment), Streams::Heads, report)?;
+    tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
+    leftovers.map_or(Ok(()), |it| it.send_on(Up::Left))?;
+    Ok(0)
+}

@@ -1,0 +1,85 @@
+//! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
+
+use super::keepers::lacks;
+use super::run::Phase;
+use super::state::Term;
+use lockclock_launch::terminal::say;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Driver, Gathering, Heritage, Manifest, Over};
+use lockclock_sys::warden::Occasion;
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
+
+/// The name of the file that takes the job's output, and its device and inode, if this machine has one of that name.
+pub fn identity(term: &Term) -> Result<Option<(OsString, [u64; 2])>, Over> {
+    let name = term.with(|state| state.logic.run.output_file.clone())?;
+    Ok(name.and_then(|name| std::fs::metadata(&name).ok().map(|it| (name, [it.dev(), it.ino()]))))
+}
+
+/// Waits until the output has come as far as a worker's next step needs. Gives how much is held, unless the worker must ask again.
+pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<Option<u64>, Over> {
+    let setting = &term.warden.setting;
+    let (is_file, has_far_children) =
+        term.with(|state| (state.logic.run.output_file.is_some(), state.logic.run.has_gathered_for_others))?;
+    // Nobody sees what a child reads. The job cannot go back behind its start anyway, unless it may run twice.
+    let may_run_twice = setting.checkpoints.is_some_and(|it| it.reruns_children);
+    let how = match occasion {
+        Occasion::Look => Gathering::Show,
+        Occasion::Measure => Gathering::Measure,
+        Occasion::Spawn if is_file && !may_run_twice => Gathering::Show,
+        _ if setting.ends.is_terminal => return Ok(Some(0)),
+        // A child here shares its pipe with `main`, which prints for all threads.
+        Occasion::Spawn if term.place() == 0 => return Ok(Some(0)),
+        Occasion::Wait if term.place() == 0 && !has_far_children => return Ok(Some(0)),
+        Occasion::Spawn | Occasion::Wait => Gathering::Hold,
+    };
+    let answer = term.with(|state| state.logic.gather(how))?;
+    term.wait(|state| {
+        let is_running =
+            state.run.workers.all.get(&worker).is_none_or(|it| matches!(it.phase, Phase::Running));
+        let held = answer(&state.logic).or(state.logic.run.ending.as_ref().map(|_| 0));
+        (held.is_some() || !is_running).then_some(held)
+    })
+}
+
+/// For a job that resumes: fails if its output would go on in a file that has lost what came before.
+pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
+    let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    // The file was measured when the command began, so it says nothing of what the job has shown since.
+    if term.warden.with(|it| it.has_been_spare || it.logic.shown_at_first.is_some()) {
+        return Ok(());
+    }
+    if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
+        return Err(format!(
+            "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
+             To keep it, give >> in place of >, -a to tee, and --open-mode=append to sbatch",
+            name.display(),
+            super::files::TRUST_VARIABLE
+        ));
+    }
+    term.warden.with(|it| it.logic.shown_at_first = Some(shown));
+    if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {
+        say(format_args!(
+            "the output goes on after its first {shown} bytes; Slurm does not say which file srun prints to, and that has lost \
+             those unless it was opened with >> or --open-mode=append"
+        ));
+    }
+    Ok(())
+}
+
+fn cut_file(term: &Term, manifest: &Manifest, shown: u64) -> Option<OsString> {
+    // The machine that sees the file of `srun` need not be the one that conducts.
+    let own = term.rules().output_file.filter(|it| it.disks.is_none() || term.place() == 0)?;
+    let file = manifest.output_file.as_ref()?;
+    // A head's file may not be the one that this machine finds. One that cannot be read here is judged by its length alone.
+    let is_here = file.is(own) && std::fs::metadata(own.name).is_ok_and(|it| it.len() >= own.length);
+    let is_lost = |(line, start)| is_here && lacks(own.name, line, start).unwrap_or(false);
+    (file.is_cut(own, shown) || file.sample(shown).is_some_and(is_lost)).then(|| own.name.into())
+}
+
+/// The program may write the same lines to a file of its own, which other checks look after.
+fn cut_keeper(term: &Term, heritage: &Heritage) -> Option<OsString> {
+    let (search, logged) = (term.warden.folder.as_ref()?.search(), heritage.undo.places());
+    let is_programs = |name| heritage.manifest.files.keys().chain(&logged).any(|it| it.path == name);
+    search.earlier.cut(&term.warden.setting).find(|&name| !is_programs(name)).map(Into::into)
+}

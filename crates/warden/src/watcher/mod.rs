@@ -1,0 +1,358 @@
+//! The watching of the program's children, under `--rerun-children`, once the program has lost its process id, and if one has a
+//! [`stand_in`] for a file, or inherits one whose offset is [`Parted`].
+//!
+//! Why it is safe. A child hands its warden a [`Listener`] before it runs anything of the program's, and all its descendants have
+//! that filter. A call that changes a name waits until every member has the record, and the warden its lease. What is read is
+//! recorded as the program's own inputs are. A child that cannot be watched, or seen into, cannot be undone.
+
+mod calls;
+mod former_id;
+mod given;
+
+use super::files::{Recorder, resolve, sight};
+use super::logging::{hasten_readings, record};
+use super::network::ACCEPT_GAP;
+use super::run::{Family, Parted};
+use super::state::{Term, Warden};
+use super::{extended, offsets};
+use calls::Use;
+use former_id::FormerId;
+use given::Given;
+use lockclock_launch::nodes::leftovers::leave_to_answer;
+use lockclock_launch::nodes::privileges;
+use lockclock_launch::threads;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::Mode;
+use lockclock_protocol::restart::{ChildsDeed, Driver, Over, Record, Seen};
+use lockclock_sys::descriptor::FIRST_PRIVATE;
+use lockclock_sys::stand_in;
+use lockclock_sys::warden::{Change, Name};
+use lockclock_sys::watcher::{Arrival, Call, Listener, News, Plan};
+use rustix::io::Errno;
+use std::io;
+use std::os::fd::{AsFd, RawFd};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+const UNSEEN: &str = "ran a child that could not be watched";
+
+/// The thread that sees to one [`Family`].
+struct Watcher<'a> {
+    term: &'a Term,
+    recorder: Arc<Mutex<Recorder>>,
+    /// The child's parent, and that one's process.
+    worker: WorkerId,
+    parent: u32,
+    child: u32,
+    former_id: Option<FormerId>,
+    given: Vec<Given>,
+    parted: Vec<Parted>,
+}
+
+fn reruns_children(term: &Term) -> bool {
+    term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children)
+}
+
+/// The process of a threads program's `main`, if that runs here.
+fn mains_process(term: &Term) -> Result<Option<u32>, Over> {
+    let has_main = !matches!(term.warden.setting.job.mode, Mode::Ranks(_));
+    term.with(|state| {
+        state.run.nodes.workers.iter().find(|it| has_main && *it.1 == WorkerId(0)).map(|it| *it.0)
+    })
+}
+
+/// For the next child of this `parent`, to whom the program may be known by a `former` id, and who inherits these `parted`
+/// descriptors. The first is none if that need not be watched. The second is for one that is given a stand-in.
+pub fn plans(
+    term: &Term,
+    parent: u32,
+    former: Option<u32>,
+    parted: &[RawFd],
+) -> Result<(Option<Plan>, Plan), Over> {
+    let former = if former.is_none() || former == mains_process(term)? { None } else { former };
+    let mut rules = Vec::from_iter(former.map(FormerId).into_iter().flat_map(FormerId::rules));
+    if reruns_children(term) {
+        let others = given::all().into_iter().map(|it| it.number).filter(|it| !parted.contains(it));
+        rules.extend(calls::rules_for_files(&Vec::from_iter(others)));
+    }
+    rules.extend(calls::rules_for_descriptors(parted));
+    let door = term.with(|state| state.run.workers.childrens_door.clone())?;
+    let plan = |rules| Plan::new(door.clone(), [parent, former.unwrap_or(0)], rules);
+    let guarded = plan(Vec::from_iter(rules.iter().copied().chain(stand_in::rules())));
+    Ok(((!rules.is_empty()).then(|| plan(rules)), guarded))
+}
+
+/// Watches each child that comes to this door, until it is shut.
+pub fn admit(term: &Term, door: &UnixListener) {
+    for socket in door.incoming() {
+        match socket {
+            Ok(socket) => {
+                let term = term.clone();
+                threads::spawn(move || watch(&term, socket));
+            }
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+            Err(_) => std::thread::sleep(ACCEPT_GAP),
+        }
+    }
+}
+
+fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
+    // It is a stranger, or has been killed.
+    let Ok(arrival) = Arrival::read(socket.into()) else { return Ok(()) };
+    let (child, [parent, former]) = (arrival.process, arrival.ticket);
+    let (worker, recorder) = term
+        .with(|state| (state.run.nodes.workers.get(&parent).copied(), state.run.workers.recorder.clone()))?;
+    let (former_id, given) = ((former != 0).then_some(FormerId(former)), given::all());
+    // Its parent may have ended the program meanwhile.
+    let worker = worker.unwrap_or(WorkerId(0));
+    let parted = term.with(|state| state.run.workers.parted.get(&parent).cloned().unwrap_or_default())?;
+    let watcher = Watcher { term, recorder, worker, parent, child, former_id, given, parted };
+    match arrival.listener {
+        Some(_) => watcher.look_at_descriptors(child)?,
+        None => watcher.note(child, Change::Irreversible(UNSEEN.into()))?,
+    }
+    let Some(listener) = arrival.admit() else { return Ok(()) };
+    let family = Arc::new(Family { child, listener, held: Mutex::new(Some(Vec::new())) });
+    term.warden.with(|state| state.families.push(family.clone()));
+    watcher.follow(&family);
+    let outcome = note_end(term, child);
+    term.warden.with(|state| state.families.retain(|it| !Arc::ptr_eq(it, &family)));
+    outcome
+}
+
+fn note_end(term: &Term, child: u32) -> Result<(), Over> {
+    record(term, |recorder| recorder.note_end_of(child)).map(drop)
+}
+
+/// For a worker that has waited for a child, and may tell others so: the log must have what that has read, and how it has left its files.
+pub fn note_ends(term: &Term) -> Result<(), Over> {
+    let families = term.with(|state| state.families.clone())?;
+    let mut ended = families.iter().filter(|it| it.listener.wait(Some(Duration::ZERO)) == News::End);
+    ended.try_for_each(|it| note_end(term, it.child))?;
+    if families.is_empty() { Ok(()) } else { record(term, Recorder::flush_readings).map(drop) }
+}
+
+/// For a warden that leaves children running. Their calls would fail without a listener.
+pub fn hand_over(warden: &Warden) {
+    for family in warden.with(|state| state.families.clone()) {
+        let held = family.held.lock().expect("a panic aborts").take();
+        let outcome = |call| stand_in::is_locked_by(call).then_some(Err(Errno::NOLCK));
+        held.iter().flatten().for_each(|call| family.listener.answer(call, outcome(call)));
+        leave_to_answer(family.listener.as_fd());
+    }
+}
+
+impl Watcher<'_> {
+    /// Returns once the family has ended, or has been handed over.
+    fn follow(&self, family: &Family) {
+        let mut is_settled = true;
+        loop {
+            match family.listener.wait((!is_settled).then_some(Recorder::SETTLING_TIME)) {
+                News::End => return,
+                // It has paused, so the log gets its last readings. None are needed once the incarnation is over.
+                News::Nothing => {
+                    let (Ok(_) | Err(Over)) = record(self.term, Recorder::flush_readings);
+                    is_settled = true;
+                }
+                News::Call => {
+                    let mut held = family.held.lock().expect("a panic aborts");
+                    let Some(held) = held.as_mut() else { return };
+                    let Some(call) = family.listener.take() else { continue };
+                    match self.consider(&call, &family.listener) {
+                        Ok(outcome) => family.listener.answer(&call, outcome),
+                        // The caller is about to be killed, unless the program's end stands.
+                        Err(Over) => held.push(call),
+                    }
+                    is_settled = false;
+                }
+            }
+        }
+    }
+
+    /// Gives the call's outcome, unless the kernel is to make it.
+    fn consider(&self, call: &Call, listener: &Listener) -> Result<Option<Result<i64, Errno>>, Over> {
+        if stand_in::is_locked_by(call) {
+            return Err(self.term.stop(stand_in::REFUSAL.into()));
+        }
+        let names = match calls::names(call) {
+            Ok(names) if !calls::is_blinding(call) => names,
+            Err(Errno::FAULT) => return Ok(None),
+            _ if !listener.is_waiting(call) => return Ok(None),
+            _ => return self.note(call.thread, Change::Irreversible(UNSEEN.into())).map(|()| None),
+        };
+        match self.former_id.and_then(|it| Some((it.0, it.use_by(call, &names, self.parent)?))) {
+            None => {}
+            Some((_, former_id::Use::Signals(signal))) => {
+                let process = mains_process(self.term)?.unwrap_or(self.parent);
+                return Ok(Some(former_id::pass_on(signal, call.thread, process)));
+            }
+            Some((id, former_id::Use::Other)) => {
+                return Err(self.term.stop(format!(
+                    "a child looks for process {id}, which the program was before it went back; have the child use $PPID"
+                )));
+            }
+        }
+        if let [(name, Use::Runs)] = &names[..] {
+            self.before_running(call.thread, name)?;
+        }
+        for file in calls::descriptors(call).filter(|_| !calls::spares_offsets(call)) {
+            offsets::before_childs_use(self.term, &self.parted, self.parent, call.thread, file)?;
+        }
+        if reruns_children(self.term) {
+            calls::descriptors(call).try_for_each(|number| self.note_use(call.thread, number))?;
+            self.note_names(call.thread, &names)?;
+        }
+        Ok(None)
+    }
+
+    fn before_running(&self, thread: u32, name: &Name) -> Result<(), Over> {
+        if privileges::would_be_denied(&sight::as_seen_by(thread, name), thread, self.parent) {
+            return Err(self.term.stop(privileges::refusal(name.path.as_ref())));
+        }
+        if thread == self.child { self.look_at_descriptors(thread) } else { Ok(()) }
+    }
+
+    /// Sees to those that the child has from the program, and whose use the filter does not report.
+    fn look_at_descriptors(&self, child: u32) -> Result<(), Over> {
+        for number in
+            sight::descriptors_of(child).filter(|&it| reruns_children(self.term) && it < FIRST_PRIVATE)
+        {
+            if self.given.iter().all(|it| it.number != number) {
+                self.note_use(child, number)?;
+            }
+            self.log(|recorder| recorder.note_childs_descriptor(child, number))?;
+        }
+        Ok(())
+    }
+
+    /// The child uses a descriptor, which may be one that the job's command was given.
+    fn note_use(&self, thread: u32, number: RawFd) -> Result<(), Over> {
+        let Some(given) =
+            (!self.given.is_empty()).then(|| given::find(&self.given, thread, number)).flatten()
+        else {
+            return Ok(());
+        };
+        if given.is_file {
+            offsets::before_use(self.term, self.worker, thread, number)?;
+            offsets::note_use(self.term, self.worker, thread, number)?;
+            extended::note_use(self.term, thread, number);
+        }
+        self.note(thread, given.change(number))
+    }
+
+    fn note(&self, thread: u32, change: Change) -> Result<(), Over> {
+        self.log(|recorder| recorder.prepare_for_child(self.worker, thread, change))
+    }
+
+    fn log(&self, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> Result<(), Over> {
+        record(self.term, finds)?;
+        self.term.wait(|state| state.logic.agreement.lease_left(self.term.now())).map(drop)
+    }
+
+    fn note_names(&self, thread: u32, names: &[(Name, Use)]) -> Result<(), Over> {
+        let mut changes = Vec::new();
+        for (name, how) in names {
+            let flags = match *how {
+                Use::Looks => continue,
+                Use::Runs => libc::O_RDONLY,
+                Use::Opens(flags) => flags,
+                Use::Makes => libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL,
+                Use::Removes | Use::Moves => libc::O_WRONLY | libc::O_TRUNC,
+                Use::Receives => libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC,
+            };
+            if let Some(number) = descriptor_named(name)
+                && given::find(&self.given, thread, number).is_some_and(|it| !it.is_file)
+            {
+                self.note_use(thread, number)?;
+            }
+            if flags & libc::O_PATH != 0 {
+                self.recorder.lock().expect("a panic aborts").note_childs_links(thread, name);
+                continue;
+            } else if flags & libc::O_ACCMODE != libc::O_WRONLY && flags & (libc::O_TRUNC | libc::O_EXCL) == 0
+            {
+                self.note_read(thread, name)?;
+            }
+            if flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0 {
+                changes.extend(
+                    resolve(thread, name)
+                        .and_then(|path| Some((deed_of(&path, flags, self.term.me().disks)?, path))),
+                );
+            }
+        }
+        if let ([(_, Use::Moves), _], [(_, from), (deed, to)]) = (names, &changes[..]) {
+            let (from, deed, to) = (from.clone(), *deed, to.clone());
+            let parts = below(&from);
+            // A second run would need what is moved to be where it was.
+            for path in
+                parts.iter().map(|it| from.join(it)).chain([from.clone()]).filter(|it| !it.is_symlink())
+            {
+                self.note_read(
+                    thread,
+                    &Name { directory: libc::AT_FDCWD, path: path.into(), follows: false },
+                )?;
+            }
+            changes.extend(
+                parts.iter().flat_map(|it| [(ChildsDeed::Replaces, from.join(it)), (deed, to.join(it))]),
+            );
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.log(|recorder| {
+            recorder.prepare_childs_changes(self.child, thread, names.iter().map(|it| &it.0), changes)
+        })
+    }
+
+    /// Most need nothing of the warden's other threads, and do not wake them.
+    fn note_read(&self, thread: u32, name: &Name) -> Result<(), Over> {
+        let mut recorder = self.recorder.lock().expect("a panic aborts");
+        recorder.note_childs_read(self.worker, thread, name);
+        let is_due = recorder.is_due() || recorder.stale_input.is_some();
+        drop(recorder);
+        if is_due {
+            record(self.term, Recorder::take_records)?;
+        }
+        // The child's prints are not seen.
+        hasten_readings(self.term, &self.recorder)
+    }
+}
+
+/// The number in a name such as `/dev/fd/63`.
+fn descriptor_named(name: &Name) -> Option<RawFd> {
+    let rest =
+        ["/dev/fd", "/proc/self/fd"].iter().find_map(|it| Path::new(&name.path).strip_prefix(it).ok())?;
+    rest.to_str()?.parse().ok()
+}
+
+/// What a call does that has these flags of `open`, or acts as if it had. None if it is about to fail, or changes no file.
+fn deed_of(path: &Path, flags: i32, disks: u64) -> Option<ChildsDeed> {
+    let has = |bits| flags & bits == bits;
+    match path.symlink_metadata() {
+        _ if lockclock_sys::warden::is_systems(path) || has(libc::O_TMPFILE) => None,
+        Err(_) if !has(libc::O_CREAT) => None,
+        Err(error)
+            if error.kind() == std::io::ErrorKind::NotFound
+                && (!has(libc::O_APPEND) || has(libc::O_EXCL)) =>
+        {
+            let seen = Seen { disks, time: std::time::SystemTime::now() };
+            Some(ChildsDeed::Makes(seen))
+        }
+        Err(_) => Some(ChildsDeed::Replaces),
+        Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => None,
+        Ok(_) if has(libc::O_TRUNC) => Some(ChildsDeed::Replaces),
+        Ok(_) => Some(ChildsDeed::Alters),
+    }
+}
+
+/// The relative names of all that is in a directory, however deep. What cannot be listed here, the child has not made.
+fn below(directory: &Path) -> Vec<std::path::PathBuf> {
+    let entries =
+        (!directory.is_symlink()).then(|| directory.read_dir()).into_iter().flatten().flatten().flatten();
+    let with_parts = |entry: std::fs::DirEntry| {
+        let name = std::path::PathBuf::from(entry.file_name());
+        Vec::from_iter(below(&entry.path()).into_iter().map(|it| name.join(it)).chain([name.clone()]))
+    };
+    entries.flat_map(with_parts).collect()
+}
