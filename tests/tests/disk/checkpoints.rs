@@ -87,7 +87,8 @@ fn stop_with_child(job: &Stoppable, options: &str) -> Running {
     eventually("the child to be reaped", || {
         let Some(command) = family(running.pid()).into_iter().find(is_command) else { return Some(()) };
         // A process that was born during the sweep has missed the signal, and its watched calls wait for a warden.
-        family(command).into_iter().skip(1).for_each(|late| signal(late, Signal::TERM));
+        // Until its `exec` it has the shell's handler, and so would outlive a SIGTERM.
+        family(command).into_iter().skip(1).for_each(|late| signal(late, Signal::KILL));
         None
     });
     wardens.iter().for_each(|&pid| signal(pid, Signal::CONT));
