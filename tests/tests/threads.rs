@@ -162,9 +162,9 @@ fn what_a_thread_sets_for_the_process_holds_for_all_threads() {
 
 #[test]
 fn a_flag_that_unmarked_code_polls_hands_over_the_locale_and_the_time_zone() {
-    for flags in [&[][..], &["-no-pie", "-fno-pie"]] {
+    for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-DOWN_MALLOC"]] {
         let program = Program::plain("flagged_settings.c", flags);
-        for way in ["spin", "sleep", "yield", "libc"] {
+        for way in ["spin", "sleep", "yield", "libc", "allocating"] {
             program.compare("", way).success();
         }
     }

@@ -8,14 +8,22 @@ enum { TURNS = 12 };
 static const char *way;
 static int told, seen;
 
+#ifdef OWN_MALLOC
+void *__libc_malloc(size_t), __libc_free(void *);
+void *malloc(size_t bytes) { return __libc_malloc(bytes); }
+void free(void *block) { __libc_free(block); }
+#endif
+
 static void *look(void *unused) {
     char text[64];
     int sleeps = !strcmp(way, "sleep"), yields = !strcmp(way, "yield"), formats = !strcmp(way, "libc");
+    int allocates = !strcmp(way, "allocating");
     for (int turn = 1; turn <= TURNS; turn++) {
         while (__atomic_load_n(&told, __ATOMIC_ACQUIRE) != turn) {
             if (sleeps) usleep(1000);
             if (yields) sched_yield();
             if (formats) ctime_r(&(time_t){0}, text);
+            if (allocates) freelocale(duplocale(LC_GLOBAL_LOCALE));
         }
         CHECK((MB_CUR_MAX > 1) == turn % 2);
         CHECK(localtime_r(&(time_t){0}, &(struct tm){0})->tm_hour == turn);

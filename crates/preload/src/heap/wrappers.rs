@@ -18,6 +18,7 @@ use crate::base::image::{self, Definition, Object};
 use crate::base::layout;
 use libc::c_void;
 use lockclock::runtime;
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::mem::transmute;
 use std::sync::OnceLock;
@@ -66,6 +67,12 @@ static FUNCTIONS: OnceLock<Functions> = OnceLock::new();
 static UNFREED: ProcessWide<Vec<usize>> = ProcessWide::new(Vec::new());
 static HAS_UNFREED: Flag = Flag::new();
 static HAS_UNSEEN_RESULTS: Flag = Flag::new();
+
+thread_local! {
+    /// Whether a wrapper is running [for a library](for_library).
+    static IS_WITHIN: Cell<bool> = const { Cell::new(false) };
+    static OWES_INTERRUPT: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Puts the stubs in place, if they are needed. The process must have only this thread.
 pub fn start<'a>(private: impl Iterator<Item = &'a Object>) {
@@ -137,9 +144,26 @@ fn has_passed_by(block: Block) -> bool {
 
 fn call<const CALLER: u8>(wrapper: impl FnOnce(&Functions) -> Block) -> Block {
     let before = IS_FOR_LIBC.replace(CALLER == LIBC);
-    let block = wrapper(functions());
+    let block = for_library(wrapper);
     IS_FOR_LIBC.set(before);
     block
+}
+
+/// Runs a wrapper in the middle of a private library's function.
+fn for_library<T>(wrapper: impl FnOnce(&Functions) -> T) -> T {
+    let was_within = IS_WITHIN.replace(true);
+    let result = wrapper(functions());
+    IS_WITHIN.set(was_within);
+    if !was_within && OWES_INTERRUPT.take() {
+        runtime::interrupts::serve_soon();
+    }
+    result
+}
+
+/// If the caller is in such a wrapper, has an interrupt served as that returns, and says so.
+pub fn interrupt_afterwards() -> bool {
+    OWES_INTERRUPT.set(IS_WITHIN.get());
+    IS_WITHIN.get()
 }
 
 /// Room for a stand-in, if a new block of that size is to have one.
@@ -224,9 +248,12 @@ pub unsafe extern "C" fn free(block: Block) {
             malloc::release(block);
             original.inspect(|&original| free(original));
         } else if may_call() {
-            (functions().free)(block);
+            for_library(|it| (it.free)(block));
             if !is_child() && HAS_UNFREED.get() && HAS_UNFREED.replace(false) {
-                UNFREED.with(std::mem::take).into_iter().for_each(|block| (functions().free)(block as _));
+                UNFREED
+                    .with(std::mem::take)
+                    .into_iter()
+                    .for_each(|block| for_library(|it| (it.free)(block as _)));
             }
         } else if !block.is_null() && !is_child() {
             let block = block.expose_provenance();

@@ -191,9 +191,15 @@ fn is_called_by_runtime(file: &Object) -> bool {
     image::objects().iter().any(|ours| ours.is_this_library() && file.is_called_by_runtime(ours))
 }
 
-/// The unknown files that the runtime does not call.
+/// The unknown files of a threads program that the runtime's own threads do not run. Those take no fault, so they already pass by the
+/// allocator and the stubs of every file whose globals are shared.
 pub fn only_programs() -> Vec<(Object, Option<Unknown>)> {
+    let is_passed_by = |file: &Object| {
+        let Range { start, end } = file.extent();
+        runtime::overlaps_shared(start, end - start) && !file.has_own_runtime()
+    };
     runtime::privately(|| {
-        needing_gates(false).into_iter().filter(|(file, _)| !is_called_by_runtime(file)).collect()
+        let is_only_programs = |(file, _): &(Object, _)| is_passed_by(file) || !is_called_by_runtime(file);
+        needing_gates(false).into_iter().filter(is_only_programs).collect()
     })
 }

@@ -7,6 +7,7 @@ use super::files;
 use super::gates::File;
 use crate::base::context::{Flag, ProcessWide};
 use crate::base::signals;
+use crate::heap::wrappers;
 use crate::services::settings;
 
 static FILES: ProcessWide<Vec<File>> = ProcessWide::new(Vec::new());
@@ -38,8 +39,8 @@ pub(super) fn serve(address: usize) -> bool {
         is_ours
     };
     let is_ours = HAS_FILES.get() && FILES.with(open);
-    if is_ours && signals::is_programs_thread() {
-        // A handler may have interrupted libc, so it cannot follow.
+    // Libc may have called the program's `malloc`, or been interrupted by a handler. Neither can follow.
+    if is_ours && signals::is_programs_thread() && !wrappers::interrupt_afterwards() {
         lockclock::runtime::handlers::interrupt_afterwards();
         settings::follow();
     }

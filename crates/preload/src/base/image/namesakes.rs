@@ -86,7 +86,7 @@ impl Object {
     }
 
     /// Whether it uses the Rust crate, whose stand-ins come before these.
-    fn has_own_runtime(&self) -> bool {
+    pub fn has_own_runtime(&self) -> bool {
         note::verdict_in_segments(self.notes()).is_some_and(|parts| parts.iter().any(class::is_crates))
     }
 

@@ -10,6 +10,7 @@ use crate::base::commons::{Place, Record};
 use crate::base::complaints::{Manner, error_message_count};
 use crate::base::context::{Flag, IS_PROGRAMS, Solo, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
+use crate::base::image::{self, Object};
 use crate::base::interposers::interposers;
 use crate::base::iostreams::{self, Format};
 use crate::base::program::environ;
@@ -30,6 +31,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString};
 use std::hash::BuildHasher;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, compiler_fence};
 
@@ -47,7 +49,7 @@ unsafe extern "C" {
     static mut getdate_err: c_int;
 }
 
-/// libm's variable, if the program was started with that library. The reference is weak, so that no other program loads libm for it.
+/// libm's variable, if this process has that library. The reference is weak, so that no other program loads libm for it.
 fn signgam() -> Option<*mut c_int> {
     let address: *mut c_int;
     // SAFETY: it only reads what the loader has filled in.
@@ -59,7 +61,7 @@ fn signgam() -> Option<*mut c_int> {
             options(pure, readonly, nostack, preserves_flags),
         );
     }
-    (!address.is_null()).then_some(address)
+    if address.is_null() { LATE_SIGNGAM.get().map(|&it| it as _) } else { Some(address) }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -183,6 +185,8 @@ static MAY_BE_BEHIND: Flag = Flag::new();
 static ANY_MAY_BE_BEHIND: Flag = Flag::new();
 static IS_SUSPENDED: Flag = Flag::new();
 static IS_PUT_OFF: Flag = Flag::new();
+/// The address of `signgam` in a libm that came by `dlopen`.
+static LATE_SIGNGAM: OnceLock<usize> = OnceLock::new();
 
 fn locale() -> &'static CStr {
     // SAFETY: it only asks, and the name is used before the locale next changes.
@@ -557,6 +561,18 @@ pub fn note_cxx() {
         _ => {}
     };
     KNOWN.with(|known| known.iter_mut().flat_map(|known| &mut known.all).for_each(adopt));
+}
+
+/// To be told of each library that `dlopen` has brought into this process. If it is libm, it gets the sign that others have set there.
+pub fn note_library(library: &Object) {
+    let is_first_libm = image::stem(library.file_name()) == b"libm" && signgam().is_none();
+    let Some(address) = is_first_libm.then(|| library.symbol(c"signgam")).flatten() else { return };
+    LATE_SIGNGAM.get_or_init(|| address);
+    KNOWN.with(|known| {
+        let signs =
+            known.iter_mut().flat_map(|known| &mut known.all).filter(|it| matches!(it, Setting::Sign(_)));
+        signs.for_each(|sign| *sign = sign.clone().adopt());
+    });
 }
 
 /// A handler may have interrupted a function that is using a setting.
