@@ -569,6 +569,17 @@ fn a_rust_rank_that_counts_by_an_atomic_in_a_region_is_stopped() {
 }
 
 #[test]
+fn a_rust_ranks_atomic_is_seen_on_a_page_that_is_open_already() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/atomic_on_open_page");
+    let under_mutex = sandbox.run("run --ranks 3 -- ./atomic_on_open_page control");
+    assert_eq!(under_mutex.success(), "RIGHT 100 shots were done, of 100\n".repeat(3));
+    let job = sandbox.run("run --ranks 3 -- ./atomic_on_open_page");
+    assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "{job:?}");
+    assert!(job.stderr.contains("atomic instruction on a region"), "{job:?}");
+}
+
+#[test]
 fn a_timed_lock_takes_a_free_mutex_however_long_its_publication_lasts() {
     let options = "--nodes 3 --ranks 2 --link 1ms,20M --on-failure continue --failure-timeout 1h";
     run(

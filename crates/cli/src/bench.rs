@@ -153,6 +153,8 @@ pub fn launch(bench: &BenchOptions, mut run: RunOptions) -> anyhow::Result<u8> {
     run.ranks = Some(workers);
     // In the workloads each mutex guards only its own data.
     run.consistency.get_or_insert(lockclock_launch::options::Consistency::Auto);
+    // The workloads make no atomic of a region, so no rank need search this large file for one.
+    run.trust.push(lockclock_marking::class::RUST_CODE.into());
     run.name.get_or_insert_with(|| "bench".into());
 
     let binary = std::env::current_exe().context("cannot find this command's own file")?;

@@ -10,6 +10,7 @@ use std::ptr::NonNull;
 /// The region called `name`: zeroed at first, aligned to a page, and at the same address in every rank.
 ///
 /// The first rank to ask makes it. It lasts as long as the job, and costs memory only where it is touched.
+/// No atomic may be made of its bytes: an update of one outside a section stops the rank, and its loads and stores hand nothing over.
 ///
 /// # Errors
 /// [`Error::WrongSize`] if `bytes` is zero or not what the region was made with, and [`Error::NoSpace`] if
@@ -45,6 +46,7 @@ fn address(question: Question) -> Result<NonNull<u8>, Error> {
     crate::format_15::apply_ledger();
     crate::interpose::guard_locks();
     crate::panics::count();
+    runtime::watch_atomics();
     match answer {
         Answer::Address(start) => Ok(NonNull::new(start.0 as *mut u8).expect("shared memory is not at zero")),
         other => unreachable!("a region was answered by {other:?}"),

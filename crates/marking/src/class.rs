@@ -11,6 +11,8 @@ use std::fmt;
 /// The most names that one line offers to `--trust`.
 const MAX_NAMES: usize = 4;
 
+/// The name by which `--trust` means the code of a program that uses the Rust crate.
+pub const RUST_CODE: &str = "rust-code";
 /// The descriptor of the verdict that the Rust crate gives its program. That marks ranks, whose regions allow only the crate's own
 /// synchronisation. Threads share all their memory.
 pub const CRATES_DESCRIPTOR: &[u8] = b"rust-code\0has plain moves for its atomic loads and stores\0";

@@ -27,6 +27,7 @@ enum Request {
     Call(Call, Option<Deadline>),
     /// The program has taken this lock.
     Held(LockId),
+    WatchAtomics,
 }
 
 /// The library's `lockclock_serve`, which calls [`serve`].
@@ -86,6 +87,10 @@ impl Host {
         self.ask(&Request::Held(lock))
     }
 
+    pub fn watch_atomics(&self) {
+        self.ask(&Request::WatchAtomics)
+    }
+
     fn ask<T: serde::de::DeserializeOwned>(&self, request: &Request) -> T {
         ask(self.serve, request).and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_else(|| {
             super::fatal(format_args!(
@@ -99,6 +104,10 @@ impl Host {
 pub fn serve(request: &[u8], answer: &mut Message) -> bool {
     match postcard::from_bytes::<Request>(request) {
         Ok(Request::Held(lock)) if joined() => postcard::to_slice(&super::note_held(lock), answer).is_ok(),
+        Ok(Request::WatchAtomics) if joined() => {
+            super::fault::watch_atomics();
+            true
+        }
         Ok(Request::Welcome(VERSION)) if joined() => {
             postcard::to_slice(&(super::welcome(), VERSION), answer).is_ok()
         }

@@ -6,19 +6,24 @@
 //! On its way there a thread passes through other machines' blocks, where no neighbour's child may be born. So each holds a `flock` on
 //! the process namespace until its child has an id: a shared one, or an exclusive one if it must pass through.
 //!
-//! That can fail, on a very busy machine or once a claim has been forgotten. A third thread's call that names two children then stops the job.
+//! Old claims are forgotten, so a block is also passed over while another machine has a child there that nobody has waited for.
+//!
+//! That can fail on a very busy machine. A call that names two children then stops the job.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::in_program;
+use crate::base::context::{in_program, me};
 use crate::base::signal_set::Signals;
 use crate::base::single_thread::IS_RUNNING_SHELL;
 use crate::base::system_call::{SystemCall, borrow};
-use crate::remote::handover::lift;
+use crate::remote::{self, handover::lift};
+use crate::trap::own_entry;
 use crate::trap::thread_ids::{Dealer, own_dealer};
-use libc::{CLONE_FILES, CLONE_FS, CLONE_SIGHAND, CLONE_THREAD, CLONE_VFORK, CLONE_VM};
+use libc::{CLONE_FILES, CLONE_FS, CLONE_SIGHAND, CLONE_THREAD, CLONE_VFORK, CLONE_VM, pid_t};
 use lockclock::runtime;
+use lockclock_protocol::WorkerId;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::io::Errno;
+use std::collections::BTreeMap;
 use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -44,6 +49,15 @@ type Claims = List<(usize, Dealer), MAX_CLAIMS>;
 
 // SAFETY: zeroes are an empty list.
 static CLAIMS: Record<Claims> = unsafe { Record::at(Place::ChildIds) };
+
+/// Only its own thread can wait for a later child.
+const MAX_CHILDREN: usize = 1 << 24;
+
+pub type Children = List<(pid_t, WorkerId), MAX_CHILDREN>;
+
+/// The children that the program has been told of, oldest first, and their parents.
+// SAFETY: as above.
+pub static PARENTS: Record<Children> = unsafe { Record::at(Place::Children) };
 
 /// For a `clone` of `posix_spawn`'s. The program is never told the id of a shell that libc starts.
 /// Tells whether it must be followed by [`after_clone`].
@@ -87,12 +101,19 @@ pub fn make_way() {
     let (dealer, mut tries) = (own_dealer(), 0);
     let owner = |claims: &Claims, block| claims.iter().find(|it| it.0 == block).map(|it| it.1);
     let is_foreign = |claims: &Claims, block| owner(claims, block).is_some_and(|it| it != dealer);
+    let mut occupied = None;
     for id in std::iter::from_fn(use_up_id).take(MAX_WASTED) {
         let blocks = [id / BLOCK_IDS, id / BLOCK_IDS + 1];
         let are_free = |claims: &Claims| !blocks.iter().any(|&block| is_foreign(claims, block));
         if CLAIMS.glance_at(|claims| blocks.map(|block| owner(claims, block))) == [Some(dealer); 2] {
             return;
-        } else if !CLAIMS.glance_at(are_free) {
+        }
+        let mut is_occupied = || {
+            occupied =
+                occupied.filter(|it| blocks.contains(it)).or_else(|| with_foreign_child(blocks, dealer));
+            occupied.is_some()
+        };
+        if !CLAIMS.glance_at(are_free) || is_occupied() {
             if !std::mem::replace(&mut is_passing, true) {
                 lock_namespace(FlockOperation::NonBlockingLockExclusive);
             }
@@ -108,6 +129,20 @@ pub fn make_way() {
             return;
         }
     }
+}
+
+/// One of these blocks in which another machine has a child that nobody has waited for.
+fn with_foreign_child(blocks: [usize; 2], dealer: Dealer) -> Option<usize> {
+    let block_of = |child| child as usize / BLOCK_IDS;
+    let is_near = |&(child, parent): &(pid_t, WorkerId)| parent != me() && blocks.contains(&block_of(child));
+    let mut near = BTreeMap::<WorkerId, Vec<pid_t>>::new();
+    for (child, parent) in PARENTS.with(|all| Vec::from_iter(all.iter().copied().filter(is_near))) {
+        near.entry(parent).or_default().push(child);
+    }
+    let find = |(dealer, ids): (Dealer, Vec<pid_t>)| {
+        ids.into_iter().find(|&id| own_entry::is_child(id)).filter(|_| own_dealer() != dealer)
+    };
+    near.into_iter().find_map(|(parent, ids)| remote::try_ask(parent, find, (dealer, ids))?).map(block_of)
 }
 
 /// Makes a thread that ends at once, and gives its id. Unlike a process, that sends no signal and need not be waited for.

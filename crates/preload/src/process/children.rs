@@ -4,9 +4,9 @@
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
 use super::child::{self, Birth, Change, Legacy};
+use super::child_ids::{Children, PARENTS};
 use super::inheritance::Inheritance;
 use super::{child_ids, fork_handlers};
-use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me};
 use crate::base::interposers::{interposers, routed};
 use crate::base::system_call::{Emulated, SystemCall};
@@ -41,11 +41,6 @@ use std::time::Duration;
 pub const POLL: Duration = Duration::from_secs(1);
 /// How long a wait for any child sleeps before it asks the other threads again.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
-/// Only its own thread can wait for a later child.
-const MAX_CHILDREN: usize = 1 << 24;
-
-// SAFETY: zeroes are an empty list.
-static PARENTS: Record<List<(pid_t, WorkerId), MAX_CHILDREN>> = unsafe { Record::at(Place::Children) };
 
 thread_local! {
     /// During a `fork`.
@@ -233,22 +228,19 @@ pub fn signal(call: SystemCall) -> Emulated {
     forward::make_in(parent, call).or(Some(Err(Errno::SRCH)))
 }
 
-/// Two machines may have dealt one id, in spite of [`child_ids`]. A thread that has such a child itself means that.
+/// Two machines may have dealt one id, in spite of [`child_ids`]. Nobody can then tell which child is meant.
 fn parent_of(child: pid_t) -> Option<WorkerId> {
     let (_, last) = latest(|&(started, _)| started == child)?;
-    if own_entry::is_child(child) {
-        return Some(me());
-    }
-    let listed = |all: &List<_, MAX_CHILDREN>| {
-        all.iter().filter(|it: &&(pid_t, WorkerId)| it.0 == child).map(|it| it.1).collect()
-    };
+    let listed = |all: &Children| all.iter().filter(|it| it.0 == child).map(|it| it.1).collect();
     let mut parents: BTreeSet<_> = PARENTS.glance_at(listed);
+    // One that libc has started is not listed.
+    parents.extend(own_entry::is_child(child).then(me));
     if parents.len() > 1 {
         parents.retain(|&it| crate::remote::try_ask(it, own_entry::is_child, child) == Some(true));
     }
     if parents.len() > 1 {
         stop(format_args!(
-            "named process {child}, but children on two machines have that id; signal and wait for a child in the thread that has started it"
+            "named process {child}, but children on two machines have that id; run the job on machines that start fewer other processes"
         ));
     }
     parents.pop_first().or(Some(last))
@@ -269,14 +261,13 @@ pub fn wait(call: SystemCall) -> Emulated {
         let parents = || PARENTS.glance_at(|children| children.iter().map(|&(_, parent)| parent).collect());
         return Some(wait_among(call, options, parents));
     }
-    let mut tried = vec![me()];
-    let mut result = call.make_staged();
     let named = match call.arguments {
         [child, ..] if call.number == libc::SYS_wait4 => Some(child as pid_t),
         [kind, child, ..] => (kind as libc::idtype_t == libc::P_PID).then_some(child as pid_t),
     };
-    let mut likeliest =
-        named.filter(|_| result == Err(Errno::CHILD)).and_then(parent_of).filter(|&it| it != me());
+    let mut likeliest = named.and_then(parent_of).filter(|&it| it != me());
+    let mut tried = vec![me()];
+    let mut result = call.make_staged();
     while result == Err(Errno::CHILD)
         && let Some(parent) =
             likeliest.take().or_else(|| Some(latest(|(_, parent)| !tried.contains(parent))?.1))

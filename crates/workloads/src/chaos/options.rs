@@ -77,6 +77,8 @@ impl Chaos {
                 arguments.extend([program.into(), records.into(), seed.into(), workers.into()]);
             }
             None => {
+                // The workload makes no atomic of a region, so no rank need search this large file for one.
+                arguments.push("--trust=rust-code".into());
                 arguments.extend(["--ranks".into(), workers.into(), "--".into(), lockclock.into()]);
                 arguments.extend(
                     ["chaos", "worker", "--seed", &seed, "--run", &run, "--records"].map(OsString::from),

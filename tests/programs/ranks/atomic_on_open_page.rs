@@ -14,7 +14,6 @@ fn main() {
     barrier().unwrap();
     let mut done = 0;
     for _ in 0..SHOTS {
-        std::thread::sleep(std::time::Duration::from_millis(5));
         progress[rank() as usize].set(done);
         let _guard = is_control.then(|| total.lock());
         done += usize::from(next.fetch_add(1, SeqCst) < SHOTS);
