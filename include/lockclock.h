@@ -45,6 +45,11 @@ int lockclock_barrier(void);
  * declare it weak, or find it with dlsym. */
 void lockclock_handles_deaths(void);
 
+/* The messages between machines that the caller has had to wait for, one after another, since it last called this:
+ * two for each round trip, including those of the threads that it has waited for. The first call begins to count, and
+ * gives 0. One worker of a job may call it. It is no sign of ranks, and may be declared weak. */
+unsigned lockclock_hops(void);
+
 #ifdef __cplusplus
 }
 #endif

@@ -12,7 +12,9 @@ mod hangs;
 mod process;
 mod sandbox;
 mod setting;
+mod trips;
 
 pub use process::{Finished, Running, Signal, eventually, is_alive, signal};
 pub use sandbox::{Sandbox, has_libraries, installed, repository};
 pub use setting::{builds_are_plain, built, note_fault, seed};
+pub use trips::{Constructs, Counts};

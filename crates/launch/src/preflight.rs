@@ -94,7 +94,7 @@ pub fn is_wrapper(path: &Path, arguments: &[OsString]) -> anyhow::Result<bool> {
 
 /// Whether the program with these bytes calls functions that only ranks have.
 pub fn is_of_ranks(bytes: &[u8]) -> anyhow::Result<bool> {
-    const FOR_THREADS: [&str; 2] = ["lockclock_handles_deaths", "lockclock_mark_scratch"];
+    const FOR_THREADS: [&str; 3] = ["lockclock_handles_deaths", "lockclock_mark_scratch", "lockclock_hops"];
     let program = Program::parse(bytes)?;
     Ok(imports(&program).any(|import| import.starts_with("lockclock_") && !FOR_THREADS.contains(&import)))
 }

@@ -2,10 +2,11 @@
 
 use crate::base::context::{Flag, is_rank};
 use crate::base::errors::{errno, status};
-use libc::{c_char, c_int, c_void};
+use libc::{c_char, c_int, c_uint, c_void};
 use lockclock::Error;
 use lockclock::interpose::fail;
 use lockclock::runtime::{self, host};
+use lockclock_protocol::call::{Answer, Call};
 use std::ffi::CStr;
 use std::ptr::NonNull;
 
@@ -66,6 +67,12 @@ extern "C" fn lockclock_barrier() -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_handles_deaths() {
     runtime::handle_deaths();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_hops() -> c_uint {
+    let Ok(Answer::Hops(hops)) = runtime::call(Call::Hops) else { unreachable!("it is never refused") };
+    hops
 }
 
 /// For `lockclock doctor`, which looks in [`lockclock_sys::channel::VERSION_SECTION`].

@@ -43,7 +43,7 @@ pub(super) fn origin_of(call: &Call) -> Option<Origin> {
         | Call::Handed(_)
         | Call::Watched => None,
         Call::Touch { .. } | Call::Unlock(_) | Call::UnlockOwn(_) | Call::Alive(_) | Call::Stay => None,
-        Call::Renew(_) | Call::SaveOuter(_) => None,
+        Call::Renew(_) | Call::SaveOuter(_) | Call::Hops => None,
         _ => Some(Origin { code: locate(caller().saturating_sub(1)) }),
     }
 }

@@ -125,6 +125,8 @@ pub enum Call {
     Alive(WorkerId),
     /// A question for the job's registry. Barriers, spawns and leaving publish first.
     Ask(Question),
+    /// Answered by [`Answer::Hops`], without a message between nodes.
+    Hops,
 }
 
 /// A question for the registry, the one replicated record of what concerns the whole job.
@@ -260,6 +262,8 @@ pub enum Answer {
     Watched,
     /// What [`Call::Handed`] has asked.
     Handed(Handed),
+    /// The messages between nodes that have led here, one after another, since the worker last asked.
+    Hops(u32),
 }
 
 /// The bytes of a word that other workers have handed over, and hold back.

@@ -120,6 +120,17 @@ pub enum Message {
     Writer(ToWriter),
     /// About the pages that one node's workers will not read without the other's knowledge.
     Reservation(Reservation),
+    /// That of the next message, while a worker counts hops.
+    Depth(Depth),
+}
+
+/// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Depth {
+    /// Counts from 1.
+    pub measurement: u32,
+    /// The messages between nodes since that began.
+    pub hops: u32,
 }
 
 /// How every node learns which bytes a worker has handed over while they are still in its open sections.

@@ -58,7 +58,9 @@ impl Message {
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication
             }
-            Self::Coordinator(_) | Self::FromCoordinator(_) | Self::Mesh(..) => Purpose::Barriers,
+            Self::Coordinator(_) | Self::FromCoordinator(_) | Self::Mesh(..) | Self::Depth(_) => {
+                Purpose::Barriers
+            }
             Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Disk(_) => Purpose::Repair,
         }
     }

@@ -143,6 +143,9 @@ impl Agent {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
+            Request::Hops => {
+                self.reply(worker, Ok(Answer::Hops(cx.hops.measure(worker))), Done::default(), cx)
+            }
             Request::Mail(..) => unreachable!("the engine gives it to the post"),
             Request::Interrupt(_) | Request::Cede | Request::Label(_) | Request::Raced(..) => {
                 unreachable!("the engine takes it out of turn")

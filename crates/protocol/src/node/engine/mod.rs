@@ -80,11 +80,14 @@ impl Engine {
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         if let Message::Entered(epoch) = message {
             self.peers.insert(from, epoch);
+        } else if let Message::Depth(depth) = message {
+            self.cx.hops.handle_announcement(from, depth);
         } else if !message.is_well_formed() {
             self.refuse(from, Inconsistency::Malformed, &message);
         } else if let Message::Time(time) = message {
             self.cx.time = self.cx.time.max(time);
         } else if !self.halted {
+            self.cx.hops.handle_message(from, &message);
             self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
             self.run();
         }
@@ -93,6 +96,7 @@ impl Engine {
     /// Takes a worker's next request.
     pub fn handle_request(&mut self, worker: WorkerId, request: Request) {
         if !self.halted {
+            self.cx.hops.handle_request(worker);
             match request {
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
                 Request::Interrupt(kind) => self.agent.ordering.interrupt(worker, kind, &mut self.cx),
@@ -129,6 +133,7 @@ impl Engine {
     /// Learns that a worker's process has ended, after the last of its requests.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit) {
         if !self.halted {
+            self.cx.hops.handle_exit(worker);
             self.post.handle_exit(worker, &mut self.cx);
             self.agent.handle_exit(worker, exit, &mut self.cx);
             self.run();
@@ -179,6 +184,7 @@ impl Engine {
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
+            self.cx.hops.handle_tick();
             self.agent.handle_tick(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.cx.tell_observers();
@@ -367,7 +373,7 @@ impl Engine {
         }
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            Message::Entered(_) | Message::Time(_) | Message::Disk(_) => {}
+            Message::Entered(_) | Message::Time(_) | Message::Depth(_) | Message::Disk(_) => {}
             Message::Reported { facts, tombstones } => {
                 planted::bug!(JoinerLacksTombstones => let tombstones = Vec::new());
                 cx.time = tombstones.iter().fold(cx.time, |latest, &(_, time)| latest.max(time));

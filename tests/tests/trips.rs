@@ -1,0 +1,14 @@
+//! The round trips that OpenMP's constructs take, one after another. Nothing that all threads do may take a turn for each thread.
+
+use lockclock_tests::Constructs;
+
+#[test]
+fn a_region_takes_one_trip_and_a_barrier_half_of_one() {
+    Constructs::new("teams.c", &[]).take_at_most(&[("empty_region", 1), ("ten_barriers", 8)]);
+}
+
+#[test]
+fn turns_that_threads_must_take_are_counted() {
+    let counts = Constructs::new("teams.c", &[]).count(8, 1, &["turns"]);
+    assert!(counts.most("turns") >= 4, "{:?}", counts.hops);
+}
