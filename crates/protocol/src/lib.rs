@@ -25,7 +25,8 @@ pub mod wire;
 pub mod worker;
 
 pub use types::ids::{
-    CondId, Epoch, LockId, Machine, NodeId, STACK_AREAS, ShardId, Slot, Time, WaitId, WorkerId,
+    CondId, Epoch, LockId, Machine, NodeId, PRIVATE_FILE_AREAS, STACK_AREAS, ShardId, Slot, Time, WaitId,
+    WorkerId,
 };
 pub use types::limits::Limits;
 pub use types::{call, job, race};

@@ -116,3 +116,28 @@ fn a_library_that_finds_written_pages_by_protecting_them_stops_the_job_before_it
     assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""), "{job:?}");
     assert!(job.stderr.contains("handler for SIGSEGV"), "{job:?}");
 }
+
+#[test]
+fn a_private_page_shows_its_file_until_the_first_store_though_that_changes_nothing() {
+    agree_in_every_mode("mapped_privately.c", &["copy", "protected", "in-section", "populated", "placed"]);
+}
+
+#[test]
+fn a_change_under_a_private_mapping_whose_stores_cannot_be_told_stops_the_job() {
+    Program::new("mapped_privately.c").is_stopped("placed-for-writing", "cannot be told whether that page");
+}
+
+#[test]
+fn a_program_that_has_a_file_open_finds_the_stores_though_that_was_mapped_without_a_name() {
+    let sandbox = Program::new("mapped_privately.c").sandbox;
+    let wait_for = |cue| format!("until [ -e out/{cue} ] || [ -e ended ]; do sleep 0.01; done");
+    let (made, stored) = (wait_for("made"), wait_for("stored"));
+    let reader = format!(
+        "{made}; exec 3<out/model; mkdir out/opened; {stored}; head -c 1 <&3 >out/seen; mkdir out/read"
+    );
+    for story in ["removed", "linked"] {
+        let job = format!("./lockclock run --on-failure stop -- ./mapped_privately {story}");
+        let script = format!("rm -rf out ended; ({reader}) & {job}; : >ended; wait");
+        assert_eq!(sandbox.shell(&script).finish().success(), "s", "{story}");
+    }
+}

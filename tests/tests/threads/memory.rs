@@ -237,10 +237,10 @@ fn madvise_and_mremap_leave_the_bytes_that_linux_does() {
 }
 
 #[test]
-fn a_dropped_page_whose_file_is_out_of_reach_gets_its_first_bytes_or_stops_the_job() {
+fn a_dropped_page_gets_its_first_bytes_though_its_file_is_removed_or_mapped_over() {
     let program = Program::new("memory/dropped_pages.c");
     assert_eq!(program.run("", "").success(), "7 0\n".repeat(4));
-    program.is_stopped("stored", "used madvise to undo its stores");
+    assert_eq!(program.run("", "stored").success(), "7 0\n".repeat(4));
 }
 
 #[test]

@@ -28,6 +28,7 @@ pub enum Place {
     Descriptors,
     Attachments,
     MappedFiles,
+    FirstStores,
     Windows,
     ExecutableMappings,
     WindowAddresses,

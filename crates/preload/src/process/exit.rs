@@ -49,6 +49,7 @@ static IS_EXITING: Flag = Flag::new();
 pub fn start() {
     runtime::on_end(end);
     runtime::on_real_fault(serve_fault);
+    runtime::on_private_store(crate::services::mappings::note_store);
     // SAFETY: neither handler takes a pointer.
     unsafe {
         next!(fn on_exit(StatusHandler, *mut c_void) -> c_int)(run_handlers, std::ptr::null_mut());

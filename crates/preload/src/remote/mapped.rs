@@ -72,7 +72,7 @@ pub struct Slots {
     all: List<Mapped, MAX_WINDOWS>,
     version: u64,
     has_had_copy: bool,
-    /// Whether the program has sent or received descriptors, by which another may have a file that has no name.
+    /// Whether the program has sent, received or linked descriptors, by which another may have a file that has no name.
     pub has_passed_files: bool,
 }
 

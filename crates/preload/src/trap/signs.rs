@@ -32,8 +32,11 @@ fn is_sign(call: SystemCall) -> bool {
     }
 }
 
-/// Whether it may send or receive a descriptor.
+/// Whether it may send or receive a descriptor, or give a name to the file of one.
 fn may_pass_files(call: SystemCall) -> bool {
+    if call.number == libc::SYS_linkat {
+        return call.arguments[4] as c_int & (libc::AT_EMPTY_PATH | libc::AT_SYMLINK_FOLLOW) != 0;
+    }
     let is_message =
         [libc::SYS_sendmsg, libc::SYS_recvmsg, libc::SYS_sendmmsg, libc::SYS_recvmmsg].contains(&call.number);
     // SAFETY: the program owes the kernel a good pointer. Each of those has a `msghdr` there.

@@ -26,6 +26,8 @@ struct Sets {
     blank: PageSet,
     /// Pages that a section has read and left unchanged.
     only_read: PageSet,
+    /// Pages that have had their [first store](super::first_stores).
+    stored: PageSet,
 }
 
 #[derive(Default)]
@@ -84,6 +86,18 @@ impl Mappings {
         self.sets(block).open
     }
 
+    pub fn stored_in(&self, block: Block) -> PageSet {
+        self.sets(block).stored
+    }
+
+    pub fn note_first_store(&mut self, page: Page) {
+        self.blocks.entry(page.block()).or_default().stored |= PageSet::of(page);
+    }
+
+    pub fn forget_first_stores(&mut self) {
+        self.blocks.values_mut().for_each(|sets| sets.stored = PageSet::NONE);
+    }
+
     pub fn has_mapped(&self, pages: Range<Page>) -> bool {
         Block::covering(pages).any(|(block, pages)| !(self.sets(block).mapped & pages).is_empty())
     }
@@ -135,9 +149,18 @@ impl Mappings {
 
     /// Opens `page`, and more of its writable neighbours with each fault. A program that writes one page between two
     /// sections then has only that one to close, and one that writes a whole array soon has all of it open.
-    pub fn open(&mut self, page: Page, eligible: impl Fn(Block) -> PageSet, memory: &mut impl Memory) {
+    /// With `only_stored`, those are pages that have had their first store.
+    pub fn open(
+        &mut self,
+        page: Page,
+        only_stored: bool,
+        eligible: impl Fn(Block) -> PageSet,
+        memory: &mut impl Memory,
+    ) {
         let size = 1_u64.checked_shl(2 * self.openings).map_or(REACH, |size| size.min(REACH));
         self.openings = self.openings.saturating_add(1).min(u64::BITS);
+        let eligible =
+            |block| eligible(block) & if only_stored { self.stored_in(block) } else { PageSet::ALL };
         let closed = |block| self.sets(block).writable & !self.sets(block).open & eligible(block);
         let (run, first) = (page.run_around(size, closed), page.0 / size * size);
         let run = run.start.max(Page(first))..run.end.min(Page(first + size));
@@ -284,6 +307,7 @@ impl Mappings {
         self.unmap(block, pages, memory);
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         (sets.readable, sets.writable) = (sets.readable & !pages, sets.writable & !pages);
+        sets.stored &= !pages;
         if sets.readable.is_empty() {
             self.blocks.remove(&block);
             self.costly.remove(&block);

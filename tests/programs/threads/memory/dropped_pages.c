@@ -1,4 +1,4 @@
-/* Drops pages of private mappings whose files cannot be read again. With an argument, one that it has stored to. */
+/* Drops pages of private mappings whose files have no name, or lie on other mappings. With an argument, one that it has stored to. */
 #include "../common.h"
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -195,6 +195,10 @@ impl Driver {
         }
     }
 
+    pub fn set_filling(&mut self, is_filling: bool) {
+        if is_filling { self.worker.begin_filling() } else { self.worker.end_filling(&mut self.memory) }
+    }
+
     pub fn trip_stored(&mut self) {
         self.worker.trip_stored(&mut self.memory);
     }

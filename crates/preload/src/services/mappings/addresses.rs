@@ -4,7 +4,8 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::layout::{VIEWS, WINDOWS};
 use crate::remote::mapped::MAX_WINDOWS;
 use lockclock::runtime;
-use lockclock_memory::PAGE_SIZE;
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::PRIVATE_FILE_AREAS;
 use lockclock_protocol::job::SHARED_BASE;
 use rustix::io::Errno;
 use std::ops::Range;
@@ -28,14 +29,20 @@ static ADDRESSES: Record<Addresses> = unsafe { Record::at(Place::WindowAddresses
 pub enum Area {
     Views,
     Shared,
+    /// The ends of those two, where first stores are [noted](super::pristine).
+    PrivateViews,
+    PrivateCopies,
 }
 
 impl Area {
     fn range(self) -> Range<usize> {
         let regions_end = (SHARED_BASE.0 + runtime::welcome().job.memory) as usize;
+        let addresses = |area: &Range<Address>| area.start.0 as usize..area.end.0 as usize;
         match self {
             Self::Views => VIEWS.start.max(regions_end.next_multiple_of(PAGE_SIZE))..VIEWS.end,
             Self::Shared => WINDOWS,
+            Self::PrivateViews => addresses(&PRIVATE_FILE_AREAS[0]),
+            Self::PrivateCopies => addresses(&PRIVATE_FILE_AREAS[1]),
         }
     }
 }
@@ -50,6 +57,8 @@ pub fn take(area: Area, length: usize) -> Result<Range<usize>, Errno> {
     let area = area.range();
     ADDRESSES.with(|Addresses { taken, .. }| {
         let (mut index, mut start) = (taken.partition_point(|it| it.start < area.start), area.start);
+        // One that began in the area around this may reach into it.
+        start = taken[..index].last().map_or(start, |last| last.end.max(start));
         while let Some(next) = taken.get(index).filter(|next| next.start - start < length) {
             (index, start) = (index + 1, next.end);
         }

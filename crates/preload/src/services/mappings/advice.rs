@@ -1,16 +1,16 @@
 //! The kinds of `madvise` that change bytes. They drop a private page, which then reads as what it was made from.
 
 use super::access::File;
-use super::blocks::{Block, Kind, Sum, sum_of};
-use super::runs::clamp;
+use super::blocks::{Block, Kind};
 use super::windows::{self, Window};
-use super::{PIECE_BYTES, bytes, clear, copy_changed, pieces};
+use super::{PIECE_BYTES, bytes, clear, copy_changed, files, pieces};
 use crate::base::{image, layout, stop};
 use crate::heap;
-use crate::remote::parked;
+use crate::remote::mapped::Mapped;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
+use rangemap::RangeSet;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::ops::Range;
@@ -25,28 +25,27 @@ pub fn follow(range: Range<usize>, advice: c_int) {
         return;
     }
     let listed = windows::around(range.start);
-    listed.filter(|_| drops).inspect(|it| reset_patches(Window::of(it), &range));
-    let outcome = match (listed, Block::around(range.start)) {
+    let placed = if drops { files::placed_within(&range) } else { Vec::new() };
+    let mut outcome = match (listed, Block::around(range.start)) {
         (Some(listed), _) if !drops && listed.is_writable => return zero(range),
-        // One that is followed has no stores.
-        (Some(listed), _) if drops && listed.is_private && !listed.is_followed => {
-            let window = Window::of(&listed);
-            let reach = window.locked(|it| (!it.state.is_view).then(|| (it.reach(), it.runs.shown(&range))));
-            let Some((reach, runs)) = reach else { return };
-            let read = |offset, into: &mut [u8]| reach.read(None, offset, into);
-            runs.into_iter().try_for_each(|run| reset(run.clone(), window.offset_of(run.start), read))
+        (Some(listed), _) if drops => {
+            let patches = Window::of(&listed).locked(|it| it.runs.patched(&range));
+            // SAFETY: the program has mapped it.
+            uncovered(patches, &placed).for_each(|patch| clear(unsafe { bytes(patch) }));
+            reset_window(&listed, &range)
         }
         (Some(_), _) => return,
-        (_, None) if drops && !layout::is_heap(range.start) => reset_globals(range),
-        (_, block) => match (block.as_ref().map_or(Kind::PrivateZeroes, |block| block.kind), block) {
-            (kind, Some(block)) if drops && block.has_sums && kind != Kind::SharedZeroes => {
-                reset_block(block, range)
+        (_, None) if drops && !layout::is_heap(range.start) => reset_globals(range.clone()),
+        (_, block) => match block.map_or(Kind::PrivateZeroes, |block| block.kind) {
+            Kind::PrivateZeroes if drops => {
+                uncovered(vec![range.clone()], &placed).for_each(zero);
+                Ok(())
             }
-            (Kind::PrivateZeroes, _) if drops => return zero(range),
-            (Kind::SharedZeroes, _) if !drops => return zero(range),
-            _ => return,
+            Kind::SharedZeroes if !drops => return zero(range),
+            _ => Ok(()),
         },
     };
+    outcome = outcome.and_then(|()| placed.iter().try_for_each(|it| reset_window(it, &range)));
     if let Err(error) = outcome {
         stop(format_args!("cannot read a file again for madvise ({error})"));
     }
@@ -74,54 +73,30 @@ fn reset(
     Ok(())
 }
 
-fn refuse_dropping(page: usize) -> ! {
-    stop(format_args!(
-        "used madvise to undo its stores at {page:#x}, but the file of that private mapping has lost its name, or was mapped over \
-         another mapping, and cannot be read again; map it anew"
-    ))
+/// The pieces of some ranges at which none of the `placed` mappings shows its file.
+fn uncovered(ranges: Vec<Range<usize>>, placed: &[Mapped]) -> impl Iterator<Item = Range<usize>> {
+    let mut left = RangeSet::from_iter(ranges.into_iter().filter(|it| !it.is_empty()));
+    let shown = placed.iter().flat_map(|it| Window::of(it).locked(|it| it.runs.shown(&it.range)));
+    shown.for_each(|run| left.remove(run));
+    left.into_iter()
 }
 
-fn reset_patches(window: &mut Window, range: &Range<usize>) {
-    let (patches, may_be_of_file) =
-        window.locked(|it| (it.runs.patched(range), it.state.is_patched_with_file));
-    for patch in patches {
-        if may_be_of_file {
-            refuse_dropping(patch.start);
-        }
-        // SAFETY: the program has mapped it.
-        clear(unsafe { bytes(patch) });
-    }
-}
-
-/// Without its file, a page can be given back its bytes only if they were zeroes, or if it has them still.
-fn reset_block(block: &Block, range: Range<usize>) -> Result<(), Errno> {
-    let is_of_file = matches!(block.kind, Kind::PrivateFile | Kind::Patchwork);
-    let file = is_of_file.then(|| block.trail.get().follow(OFlags::RDONLY)).flatten();
-    let read =
-        |offset, into: &mut [u8]| file.as_ref().map_or(Ok(0), |it| File::Here(it.as_fd()).read(into, offset));
-    let offset_of = |address: usize| block.offset + (address - block.range().start) as u64;
-    let part = clamp(&range, &block.range());
-    let reset_page = |(page, &sum): (Range<usize>, &Sum)| {
-        // SAFETY: the program has mapped it.
-        let (now, mut first) = (unsafe { bytes(page.clone()) }, vec![0; PAGE_SIZE]);
-        if sum_of(now) == sum {
+/// Only a private copy has stores to drop.
+fn reset_window(listed: &Mapped, range: &Range<usize>) -> Result<(), Errno> {
+    Window::of(listed).locked(|window| {
+        if window.state.sums.is_none() || !window.state.may_have_stores {
             return Ok(());
-        } else if sum != Sum::default() {
-            read(offset_of(page.start), &mut first)?;
         }
-        if sum_of(&first) != sum {
-            refuse_dropping(page.start);
-        }
-        now.copy_from_slice(&first);
-        Ok(())
-    };
-    let outcome = if block.kind == Kind::PrivateFile && file.is_some() {
-        reset(part.clone(), offset_of(part.start), read)
-    } else {
-        pieces(part.clone(), PAGE_SIZE).zip(&*block.sums(&part)).try_for_each(reset_page)
-    };
-    file.into_iter().for_each(parked::close);
-    outcome
+        let reach = window.reach();
+        let reset_piece = |piece: Range<usize>| {
+            let read = |offset, into: &mut [u8]| {
+                reach.read(None, offset, into).inspect(|_| window.note_pristine(&piece, into))
+            };
+            reset(piece.clone(), window.offset_of(piece.start), read)
+        };
+        let runs = window.runs.shown(range).into_iter();
+        runtime::filling(|| runs.flat_map(|run| pieces(run, PIECE_BYTES)).try_for_each(reset_piece))
+    })
 }
 
 /// Initialised globals are a private mapping of their file. Other globals, and stacks, are anonymous.

@@ -1,12 +1,9 @@
-//! Mappings whose stores reach no file, and which follow none: anonymous ones, and private ones of a file that are for writing.
+//! Anonymous mappings.
 //!
-//! Each is a block of the shared heap, with a page that describes it, its contents, a mark for each page that is unmapped, and the
-//! [sum](sum_of) that each page began with.
+//! Each is a block of the shared heap, with a page that describes it, its contents, and a mark for each page that is unmapped.
 
-use super::access::File;
+use super::bytes;
 use super::runs::clamp;
-use super::windows::StoredTrail;
-use super::{PIECE_BYTES, bytes, copy_to_zeroes, pieces};
 use crate::base::{commons, layout};
 use crate::heap;
 use lockclock_memory::PAGE_SIZE;
@@ -21,9 +18,6 @@ const MAGIC: u64 = u64::from_le_bytes(*b"mapping\0");
 pub enum Kind {
     PrivateZeroes,
     SharedZeroes,
-    PrivateFile,
-    /// A private mapping of a file, over parts of which something else has been mapped.
-    Patchwork,
 }
 
 #[repr(C)]
@@ -33,38 +27,12 @@ pub struct Block {
     length: usize,
     unmapped_pages: usize,
     pub kind: Kind,
-    /// For a file: where it was read from.
-    pub offset: u64,
-    /// Whether any page has begun with bytes of a file.
-    pub has_sums: bool,
-    pub trail: StoredTrail,
 }
 
 const _: () = assert!(size_of::<Block>() <= PAGE_SIZE);
 
 fn marks_bytes(length: usize) -> usize {
-    (length / PAGE_SIZE * (1 + size_of::<Sum>())).next_multiple_of(PAGE_SIZE)
-}
-
-/// A page's checksum. It is zeroes if, and only if, the page is.
-pub type Sum = [u8; 4];
-
-pub fn sum_of(page: &[u8]) -> Sum {
-    if page == [0; PAGE_SIZE] { Sum::default() } else { crc32fast::hash(page).max(1).to_ne_bytes() }
-}
-
-/// Reads a file into memory that is zeroes.
-pub fn read_in(range: Range<usize>, file: File, offset: u64) -> Result<(), Errno> {
-    let mut buffer = vec![0; PIECE_BYTES.min(range.len())];
-    for piece in pieces(range.clone(), PIECE_BYTES) {
-        let count = file.read(&mut buffer[..piece.len()], offset + (piece.start - range.start) as u64)?;
-        if count == 0 {
-            break;
-        }
-        // SAFETY: the program has asked for the file to be mapped there.
-        copy_to_zeroes(&buffer[..count], unsafe { bytes(piece) });
-    }
-    Ok(())
+    (length / PAGE_SIZE).next_multiple_of(PAGE_SIZE)
 }
 
 impl Block {
@@ -125,27 +93,6 @@ impl Block {
         unsafe { bytes(at(part.start)..at(part.end)) }
     }
 
-    pub fn sums(&self, part: &Range<usize>) -> &'static mut [Sum] {
-        let (all, part) = (self.range(), clamp(part, &self.range()));
-        let at = |address: usize| {
-            all.end + all.len() / PAGE_SIZE + (address - all.start) / PAGE_SIZE * size_of::<Sum>()
-        };
-        // SAFETY: they follow the marks, within the block.
-        unsafe { bytes(at(part.start)..at(part.end)) }.as_chunks_mut().0
-    }
-
-    /// Notes what the pages of a part hold, which have just been mapped, perhaps from a file.
-    pub fn note_contents(&mut self, part: &Range<usize>, is_from_file: bool) {
-        if is_from_file && !self.has_sums {
-            self.has_sums = true;
-        }
-        if self.has_sums {
-            // SAFETY: the program has mapped it.
-            let pages = unsafe { bytes(part.clone()) }.chunks(PAGE_SIZE);
-            self.sums(part).iter_mut().zip(pages).for_each(|(sum, page)| *sum = sum_of(page));
-        }
-    }
-
     /// True if that leaves none of the whole mapped.
     fn mark(&mut self, part: &Range<usize>, is_unmapped: bool) -> bool {
         let marks = self.marks(part);
@@ -162,9 +109,6 @@ impl Block {
             let is_free = may_replace || !block.marks(part).contains(&0);
             if is_free {
                 block.mark(part, false);
-                if block.kind == Kind::PrivateFile {
-                    block.kind = Kind::Patchwork;
-                }
             }
             is_free
         })

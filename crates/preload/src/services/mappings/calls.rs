@@ -1,13 +1,13 @@
 //! `mmap` and its relatives. Each call goes to the [windows](super::files) of files, to the [blocks](super::blocks) of the heap, or to the kernel.
 
 use super::access::File;
-use super::blocks::{self, Block, Kind};
+use super::blocks::{Block, Kind};
 use super::contents::Occasion;
 use super::files::{self, Request};
 use super::runs::clamp;
 use super::transfers::{self, MappedFile};
 use super::windows::{self, Window};
-use super::{advice, bytes, clear, copies, deferred, executable, faults, private, publish_contents};
+use super::{advice, bytes, clear, copies, deferred, executable, faults, pristine, private};
 use crate::base::context::{in_program, is_rank};
 use crate::base::interposers::interposers;
 use crate::base::program::program;
@@ -67,8 +67,11 @@ fn map_for_program(
             replace(pages(place, length), zeroes, request, flags & libc::MAP_FIXED_NOREPLACE == 0)
         }
         None => Ok(Block::make(length, zeroes)?.range().start),
-        Some(request) if is_shared || !may_store => files::map(&request),
-        Some(request) => copy_privately(&request),
+        Some(request) => files::map(&request).inspect(|&start| {
+            if may_store && !is_shared && flags & (libc::MAP_POPULATE | libc::MAP_LOCKED) != 0 {
+                pristine::note_populated(&(start..start + request.length()));
+            }
+        }),
     }))
 }
 
@@ -92,17 +95,6 @@ fn request_for(
         earlier.write_back(offsets.clone());
     }
     Ok(Request { file, offsets, is_shared, may_store })
-}
-
-fn copy_privately(request: &Request) -> Result<usize, Errno> {
-    let (trail, block) = (request.file.trail()?, Block::make(request.length(), Kind::PrivateFile)?);
-    let range = block.range();
-    block.offset = request.offsets.start;
-    block.trail.set(trail);
-    blocks::read_in(range.clone(), request.file, block.offset).inspect_err(|_| block.unmap(&range))?;
-    block.note_contents(&range, true);
-    publish_contents();
-    Ok(range.start)
 }
 
 /// Maps something whose stores reach no file over a part of an earlier mapping, or of a block of the heap.
@@ -142,17 +134,7 @@ fn replace(
     files::vacate(&range);
     // SAFETY: the program has asked for the range to be replaced.
     clear(unsafe { bytes(range.clone()) });
-    let is_from_file = request.is_some();
-    match request {
-        Some(request) if request.is_shared => files::place(&request, &range)?,
-        Some(request) => blocks::read_in(range.clone(), request.file, request.offsets.start)?,
-        None => {}
-    }
-    if let Some(block) = Block::around(range.start) {
-        block.note_contents(&range, is_from_file);
-    } else if let Some(listed) = windows::around(range.start).filter(|_| is_from_file) {
-        Window::of(&listed).locked(|window| window.state.is_patched_with_file = true);
-    }
+    request.iter().try_for_each(|request| files::place(request, &range))?;
     Ok(range.start)
 }
 
@@ -208,7 +190,7 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
             None if flags == 0 => Err(Errno::NOMEM),
             None => Ok(map_anew(before, after.len())),
         };
-    } else if matches!(kind, Kind::PrivateFile | Kind::Patchwork) {
+    } else if files::placed_within(&before).iter().any(|it| it.is_private) {
         refuse_resizing();
     } else if Block::around(start.addr()).is_some_and(|block| after.end <= block.range().end)
         && replace(before.end..after.end, kind, None, false).is_ok()
@@ -334,7 +316,7 @@ pub fn advise(call: SystemCall) -> Result<usize, Errno> {
         libc::SYS_mprotect | libc::SYS_pkey_mprotect if advice & libc::PROT_WRITE == 0 => {
             refuse_awaited_faults(advice)
         }
-        libc::SYS_mprotect | libc::SYS_pkey_mprotect => files::allow_stores(start)?,
+        libc::SYS_mprotect | libc::SYS_pkey_mprotect => files::allow_stores(&range)?,
         libc::SYS_msync => {
             if windows::around(start).is_some_and(|it| it.is_writable) {
                 transfers::gather_saved_stores();

@@ -44,7 +44,7 @@ pub enum Occasion {
 ///
 /// # Safety
 /// The page must be mapped.
-unsafe fn snapshot(piece: Range<usize>) -> Vec<u8> {
+pub(super) unsafe fn snapshot(piece: Range<usize>) -> Vec<u8> {
     let lead = piece.start % size_of::<u128>();
     let words = (piece.start - lead..piece.end).step_by(size_of::<u128>());
     // SAFETY: each is aligned, and within the page.
@@ -262,6 +262,8 @@ impl Window {
 
     /// Stores no byte but those that have changed in the file, since threads may be using the others.
     fn read_again(&mut self, part: &Range<usize>, writer: Writer) -> Result<(), Errno> {
+        let pages = part.start / PAGE_SIZE * PAGE_SIZE..part.end.next_multiple_of(PAGE_SIZE);
+        let part = if self.state.sums.is_some() { &pages } else { part };
         let (reach, given) = (self.reach(), if let Writer::Program(file) = writer { file } else { None });
         for piece in self.runs.shown(part).into_iter().flat_map(|run| pieces(run, PIECE_BYTES)) {
             let (offset, mut now) = (self.offset_of(piece.start), vec![0; piece.len()]);
@@ -278,6 +280,7 @@ impl Window {
             let (twin, contents) =
                 unsafe { (self.twin_of(&piece).map(|twin| bytes(twin)), bytes(piece.clone())) };
             match twin {
+                None if self.state.sums.is_some() => self.show_to_pristine(&piece, &now),
                 None => copy_changed(&now, contents),
                 Some(twin) if now == twin => {}
                 Some(twin) => {

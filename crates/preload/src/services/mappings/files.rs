@@ -6,7 +6,7 @@ use super::kept::{self, Manner};
 use super::runs::{clamp, total};
 use super::views::{self, Role};
 use super::windows::{Claim, State, Window};
-use super::{filling, unsaved, watch};
+use super::{filling, scratch, unsaved, watch};
 use crate::base::{layout, stop};
 use crate::remote::mapped::{MAPPED, Mapped};
 use crate::remote::opened::{Holder, Reopened};
@@ -54,22 +54,32 @@ pub fn map(request: &Request) -> Result<usize, Errno> {
     let is_fleeting = restart::is_active() && !facts.is_linked && is_worth_copying(request.length());
     let is_view = !request.may_store && !is_fleeting;
     // A private mapping that could never be copied, and so never be stored to, needs no addresses of its own.
-    let is_joinable = request.is_shared || request.length() as u64 > runtime::welcome().job.memory;
+    let is_joinable = request.is_shared || is_view && request.length() as u64 > runtime::welcome().job.memory;
     let suits = |it: &Mapped| {
         let is_alike = it.file == identity && it.is_private == is_private && it.is_joinable && is_joinable;
         is_alike && Window::of(it).showing(&request.offsets).len() == request.length()
     };
-    let area = if is_view { Area::Views } else { Area::Shared };
+    let (area, own_area) =
+        if is_view { (Area::Views, Area::PrivateViews) } else { (Area::Shared, Area::PrivateCopies) };
     map_in(request, is_view, suits, |slot| {
-        let (range, offset) = request.find_room(area, facts.size, is_joinable)?;
+        let (range, offset) = (!is_joinable)
+            .then(|| request.find_room(own_area, facts.size, false).ok())
+            .flatten()
+            .map_or_else(|| request.find_room(area, facts.size, is_joinable), Ok)?;
         Ok(Mapped { is_private, is_joinable, ..Mapped::new(slot, identity, range, offset) })
     })
 }
 
-/// Maps a file for reading at addresses that belong to another mapping, and are zeroes.
+/// Maps a file, which no store is to reach, at addresses that belong to another mapping, and are zeroes.
 pub fn place(request: &Request, range: &Range<usize>) -> Result<(), Errno> {
     let (identity, offset) = (request.file.identity()?, request.offsets.start);
-    let entry = |slot| Ok(Mapped { is_placed: true, ..Mapped::new(slot, identity, range.clone(), offset) });
+    let entry = |slot| {
+        Ok(Mapped {
+            is_placed: true,
+            is_private: !request.is_shared,
+            ..Mapped::new(slot, identity, range.clone(), offset)
+        })
+    };
     map_in(request, false, |_| false, entry).map(drop)
 }
 
@@ -81,11 +91,17 @@ fn map_in(
     entry: impl Fn(usize) -> Result<Mapped, Errno>,
 ) -> Result<usize, Errno> {
     let make = |slot| {
-        let (state, trail) = (
-            State { is_view, is_networked: !request.file.is_local(), ..State::default() },
-            request.file.trail()?,
-        );
-        Ok((entry(slot)?, state, trail))
+        let (trail, listed) = (request.file.trail()?, entry(slot)?);
+        let state = State {
+            is_view,
+            is_networked: !request.file.is_local(),
+            is_scratch: trail.is_of_removed()
+                && request.file.run(|file, ()| Ok(scratch::is_unshared(file)), ())?,
+            is_placed: listed.is_placed,
+            may_have_stores: listed.is_private && request.may_store,
+            ..State::default()
+        };
+        Ok((listed, state, trail))
     };
     holding_handlers(|| {
         let mut claim = Claim::find_or(suits, make)?;
@@ -107,15 +123,23 @@ pub fn unmap(part: &Range<usize>) {
     with_claim(part.start, |claim| claim.unmap(part));
 }
 
-/// Takes a range that is being unmapped or replaced out of the mappings that were [placed](place) there.
-pub fn vacate(range: &Range<usize>) {
+/// The mappings that have been [placed](place) on any part of a range.
+pub fn placed_within(range: &Range<usize>) -> Vec<Mapped> {
     if !MAPPED.glance_at(|list| list.iter().any(|it| it.is_placed)) {
-        return;
+        return Vec::new();
     }
-    let is_there = |it: &Mapped| it.is_placed && !clamp(range, &it.range()).is_empty();
-    for slot in MAPPED.with(|list| Vec::from_iter(list.iter().filter(|it| is_there(it)).map(|it| it.slot))) {
+    MAPPED.with(|list| list.iter().filter(|it| is_placed_within(it, range)).copied().collect())
+}
+
+fn is_placed_within(listed: &Mapped, range: &Range<usize>) -> bool {
+    listed.is_placed && !clamp(range, &listed.range()).is_empty()
+}
+
+/// Takes a range that is being unmapped or replaced out of those.
+pub fn vacate(range: &Range<usize>) {
+    for Mapped { slot, .. } in placed_within(range) {
         holding_handlers(|| {
-            Claim::find(|it| it.slot == slot && is_there(it)).map(|claim| claim.unmap(range))
+            Claim::find(|it| it.slot == slot && is_placed_within(it, range)).map(|claim| claim.unmap(range))
         });
     }
 }
@@ -134,14 +158,17 @@ pub fn extend(mapping: &Range<usize>, end: usize) -> Option<Result<(), Errno>> {
     })?
 }
 
-/// For `mprotect`: lets the program store to the window around `address`, if there is one.
-pub fn allow_stores(address: usize) -> Result<(), Errno> {
+/// For `mprotect`: lets the program store to the window at which a range begins, if there is one, and to those placed there.
+pub fn allow_stores(range: &Range<usize>) -> Result<(), Errno> {
+    let (address, allow_private) = (range.start, |window: &mut Window| window.state.may_have_stores = true);
+    placed_within(range)
+        .iter()
+        .filter(|it| it.is_private)
+        .for_each(|it| Window::of(it).locked(allow_private));
     let allow = |mut claim: Claim| match claim.listed {
         Mapped { is_writable: true, .. } => Ok(()),
         Mapped { is_private: true, is_joinable: true, .. } => Err(Errno::NOMEM),
-        Mapped { is_private: true, .. } => {
-            claim.take_over(None).map(|()| claim.relist(|listed| listed.is_followed = false))
-        }
+        Mapped { is_private: true, .. } => claim.take_over(None).map(|()| claim.locked(allow_private)),
         _ => match claim
             .locked(|it| (it.runs.shown(&(address..address + 1)).is_empty(), it.state.may_become_writable))
         {
@@ -177,13 +204,14 @@ impl Claim {
         let (file, part) = (request.file, self.showing(&request.offsets));
         let (is_new, is_view, is_networked) =
             self.locked(|it| (it.runs.is_empty(), it.state.is_view, it.state.is_networked));
-        if !is_view {
+        let is_written_back = request.is_shared && request.may_store;
+        if !is_view && request.is_shared {
             filling::refuse_section();
         }
         if !is_view || is_networked {
             self.follow();
         }
-        if is_new && !request.may_store {
+        if is_new && !is_written_back {
             let role = if is_view { Role::Home } else { Role::HomeOfCopy };
             file.run(views::attach, (self.range.clone(), self.offset, role))?;
             self.locked(|window| {
@@ -194,7 +222,7 @@ impl Claim {
         if request.is_shared && !self.listed.is_placed && file.facts()?.access() == OFlags::RDWR {
             self.locked(|window| window.keep(file))?;
         }
-        if request.may_store && !self.listed.is_writable {
+        if is_written_back && !self.listed.is_writable {
             self.make_writable(Some(file))?;
         }
         self.add(&part, Some(file))?;
@@ -231,6 +259,7 @@ impl Claim {
         let (dead, is_left_to_others) = self.locked(|window| {
             let freed = window.runs.unmap(&clamp(part, &window.range));
             freed.iter().cloned().for_each(unsaved::forget);
+            freed.iter().for_each(|run| window.forget_sums(run));
             let copied = freed.into_iter().filter(|_| !window.state.is_view && !is_placed);
             let dead = Vec::from_iter(copied.flat_map(|run| window.twin_of(&run).into_iter().chain([run])));
             (dead, !window.runs.is_empty() && window.has_other_users())
@@ -253,9 +282,9 @@ impl Claim {
         let spare = self.locked(|window| {
             window.runs.is_empty().then(|| {
                 window.ask_users(let_go, window.range.clone());
-                let State { twin, is_retired, is_soiled, .. } = window.state;
+                let State { twin, sums, is_retired, is_soiled, .. } = window.state;
                 let own = (!listed.is_placed && !is_retired).then_some(listed.start);
-                Vec::from_iter(own.into_iter().chain(twin).filter(|_| !is_soiled))
+                Vec::from_iter(own.into_iter().chain(twin).chain(sums).filter(|_| !is_soiled))
             })
         });
         if let Some(spare) = spare {

@@ -8,9 +8,12 @@ use super::addresses::{self, Area};
 use super::contents::Writer;
 use super::runs::total;
 use super::windows::{Claim, Window, may_fill};
-use super::{PIECE_BYTES, bytes, copy_changed, copy_to_zeroes, pieces, publish_contents, views, writers};
+use super::{
+    PIECE_BYTES, bytes, copy_changed, copy_to_zeroes, pieces, pristine, publish_contents, views, writers,
+};
 use crate::base::stop;
 use crate::heap;
+use lockclock::runtime;
 use rustix::io::Errno;
 use std::ops::Range;
 
@@ -46,7 +49,10 @@ impl Claim {
             self.locked(|window| window.runs.map(part));
             return Ok(());
         }
-        refuse_section();
+        if !self.listed.is_private {
+            refuse_section();
+        }
+        self.make_sums()?;
         heap::charge(if self.listed.is_placed { 0 } else { copies * total(&gaps) }).ok_or(Errno::NOMEM)?;
         self.fill(&gaps, file, |window| {
             window.runs.map(part);
@@ -68,6 +74,7 @@ impl Claim {
             return Ok(());
         }
         refuse_section();
+        self.make_sums()?;
         heap::charge(total(&runs)).ok_or(Errno::NOMEM)?;
         addresses::retire().inspect_err(|_| heap::refund(total(&runs)))?;
         self.follow();
@@ -77,6 +84,14 @@ impl Claim {
             window.state.is_view = false;
             window.ask_users(views::withdraw, window.range.clone());
         });
+        Ok(())
+    }
+
+    fn make_sums(&mut self) -> Result<(), Errno> {
+        if self.listed.is_private && self.locked(|window| window.state.sums.is_none()) {
+            let sums = addresses::take(Area::Shared, pristine::sums_bytes(self.range.len()))?.start;
+            self.locked(|window| window.state.sums = Some(sums));
+        }
         Ok(())
     }
 
@@ -118,21 +133,33 @@ impl Claim {
             }
             (window.reach(), window.state.twin, window.state.is_soiled)
         });
-        let (copy, mut extent) = (if is_soiled { copy_changed } else { copy_to_zeroes }, 0);
-        for piece in ranges.iter().flat_map(|range| pieces(range.clone(), PIECE_BYTES)) {
-            let (offset, mut read) = (self.offset_of(piece.start), vec![0; piece.len()]);
-            match reach.read(file, offset, &mut read) {
-                Ok(0) if !is_soiled => break,
-                Ok(count) => extent = offset + count as u64,
-                Err(error) => {
-                    stop(format_args!("cannot read the mapped file {:?} ({error})", reach.trail.path))
+        let copy = if is_soiled { copy_changed } else { copy_to_zeroes };
+        let read_in = |window: &mut Window| {
+            let mut extent = 0;
+            ranges.iter().for_each(|range| window.forget_stores(range));
+            for piece in ranges.iter().flat_map(|range| pieces(range.clone(), PIECE_BYTES)) {
+                let (offset, mut read) = (window.offset_of(piece.start), vec![0; piece.len()]);
+                match reach.read(file, offset, &mut read) {
+                    Ok(0) if !is_soiled => break,
+                    Ok(count) => extent = offset + count as u64,
+                    Err(error) => {
+                        stop(format_args!("cannot read the mapped file {:?} ({error})", reach.trail.path))
+                    }
+                }
+                window.note_pristine(&piece, &read);
+                for place in twin.map(|twin| window.in_twin(twin, &piece)).into_iter().chain([piece]) {
+                    // SAFETY: it is the window's.
+                    copy(&read, unsafe { bytes(place) });
                 }
             }
-            for place in twin.map(|twin| self.in_twin(twin, &piece)).into_iter().chain([piece]) {
-                // SAFETY: it is the window's.
-                copy(&read, unsafe { bytes(place) });
-            }
-        }
+            extent
+        };
+        let extent = match (self.listed.is_private, may_fill()) {
+            (false, _) => read_in(self),
+            (true, true) => runtime::filling(|| read_in(self)),
+            // Nothing can be published, so the window's lock must carry the bytes.
+            (true, false) => self.locked(|window| runtime::filling(|| read_in(window))),
+        };
         self.conclude(file, |window| {
             window.state.extent = window.state.extent.max(extent);
             open(window);

@@ -29,6 +29,7 @@ mod leaving;
 mod offsets;
 pub mod outsiders;
 mod passes;
+mod pristine;
 pub mod private;
 mod proofs;
 mod reach;
@@ -46,6 +47,7 @@ mod writers;
 pub use calls::advise;
 pub use faults::{before_removal, reach};
 pub use leaving::{are_any_lent, before_leaving, note_names};
+pub use pristine::note_store;
 pub use views::Saved;
 
 use crate::base::commons;

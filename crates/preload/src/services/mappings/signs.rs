@@ -57,7 +57,7 @@ struct Own {
 
 /// Whether no program but a child can get at a window's file.
 fn is_jobs_alone(window: &Window) -> bool {
-    window.trail.get().is_of_removed() && !MAPPED.glance_at(|list| list.has_passed_files)
+    window.state.is_scratch && !MAPPED.glance_at(|list| list.has_passed_files)
 }
 
 /// The addresses from the first copy to the last.

@@ -57,6 +57,8 @@ pub struct State {
     pub may_become_writable: bool,
     /// Whether each machine has a cache of its own for the file.
     pub is_networked: bool,
+    /// Whether no other program had its file when that was first mapped, nor a name by which to get it.
+    pub is_scratch: bool,
     /// Whether a worker has fetched pieces of the view from its home.
     pub is_fetched: bool,
     /// Whether its file had neither a name nor another user, and so has been let go.
@@ -67,8 +69,12 @@ pub struct State {
     pub extent: u64,
     /// Takes in all offsets that have changed in the file since the claim's holder began to read it.
     pub changed: Option<Range<u64>>,
-    /// Whether another file, and not only zeroes, has been mapped over a part of it.
-    pub is_patched_with_file: bool,
+    /// For a private copy: where the sums begin by which it tells its [pristine](super::pristine) pages.
+    pub sums: Option<usize>,
+    /// Whether it is private, and the program has ever been allowed to store to it.
+    pub may_have_stores: bool,
+    /// As in its entry.
+    pub is_placed: bool,
     pub proofs: super::proofs::Proofs,
 }
 
