@@ -10,7 +10,7 @@ mod top;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use lockclock_launch::options::RunOptions;
-use lockclock_launch::{nodes, signals, status, terminal};
+use lockclock_launch::{allocation, nodes, signals, status, terminal};
 use lockclock_node::version::Version;
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -107,7 +107,7 @@ impl Command {
     /// Gives the exit status.
     fn execute(self) -> anyhow::Result<u8> {
         match self {
-            Self::Run { options, program } => launch::run(&options, &program),
+            Self::Run { options, program } => launch::run(&allocation::enter(options)?, &program),
             Self::Compiler(command) => command.execute(),
             Self::Status(options) => options.show(),
             Self::Top(choice) => top::watch(&choice),
@@ -122,7 +122,7 @@ impl Command {
             Self::ShowRest => nodes::leftovers::show(),
             Self::HoldInput => nodes::leftovers::hold(),
             Self::AnswerCalls => nodes::leftovers::answer(),
-            Self::Bench { bench, options } => bench::launch(&bench, options),
+            Self::Bench { bench, options } => bench::launch(&bench, allocation::enter(options)?),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),
         }

@@ -1,6 +1,6 @@
 //! The machines of a job, their addresses, and this command's part in starting them.
 
-use super::slurm;
+use super::{hostlist, slurm};
 use crate::options::RunOptions;
 use crate::terminal::BadOption;
 use crate::threads;
@@ -126,7 +126,7 @@ pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
 }
 
 /// The names in `a,b,c`, or in `@FILE`, which may also have comments.
-fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
+pub(crate) fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
     let text = match list.strip_prefix('@') {
         Some(file) => {
             let bytes = std::fs::read(file).with_context(|| format!("cannot read the host file {file}"))?;
@@ -136,8 +136,7 @@ fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
         None => list.to_owned(),
     };
     let lines = text.lines().map(|line| line.split('#').next().unwrap_or(line));
-    let words = lines.flat_map(|line| line.split(|c: char| c == ',' || c.is_whitespace()));
-    let names: Vec<String> = words.filter(|word| !word.is_empty()).map(String::from).collect();
+    let names = hostlist::expand(&Vec::from_iter(lines).join(" "))?;
     ensure!(!names.is_empty(), "--hosts names no machine");
     // The resolver would take a bare number for an address.
     if let Some(word) = names.iter().find(|it| it.contains('=') || it.parse::<u16>().is_ok()) {

@@ -6,11 +6,13 @@
 
 #![allow(missing_docs, reason = "only the command's own crates use this one")]
 
+pub mod allocation;
 pub mod cluster;
 pub mod dismissals;
 pub mod ends;
 pub mod event;
 pub mod heap;
+mod hostlist;
 pub mod idle;
 mod key;
 pub mod logging;

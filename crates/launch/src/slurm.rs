@@ -1,6 +1,6 @@
 //! Finds a job's machines and its secret from inside a Slurm step.
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use lockclock_node::seal::{JobKey, random};
 use std::collections::HashMap;
 use std::io::{ErrorKind, Write};
@@ -26,12 +26,10 @@ pub struct Step {
     pub is_first_task: bool,
 }
 
-fn scontrol(arguments: &[&str]) -> anyhow::Result<String> {
-    let remedy =
-        "cannot ask scontrol about this Slurm step; give --hosts, --host-index and --key-file instead";
-    let output = Command::new("scontrol").args(arguments).output().context(remedy)?;
-    ensure!(output.status.success(), "{remedy}: {}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+/// What it prints. A container may not have it.
+fn scontrol(arguments: &[&str]) -> Option<String> {
+    let output = Command::new("scontrol").args(arguments).output().ok()?;
+    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
 fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
@@ -53,7 +51,7 @@ fn has_wait_time(options: &[&str]) -> bool {
         _ => word.strip_prefix("--wait=").or(word.strip_prefix("-W")),
     });
     let sites = || {
-        let settings = scontrol(&["show", "config"]).ok()?;
+        let settings = scontrol(&["show", "config"])?;
         let line = settings.lines().find(|line| line.split_whitespace().next() == Some("WaitTime"))?;
         line.split_whitespace().nth(2).map(String::from)
     };
@@ -86,8 +84,8 @@ pub fn is_step_of_batch_job() -> bool {
     let (Ok(job), Some(_)) = (env::var("SLURM_JOB_ID"), env::var_os("SLURM_STEP_ID")) else { return false };
     // `--export` may have dropped the variable.
     env::var("ENVIRONMENT").is_ok_and(|it| it == "BATCH")
-        || !scontrol(&["--oneliner", "show", "job", &job])
-            .is_ok_and(|it| field(&it, "BatchFlag") == Some("0"))
+        || scontrol(&["--oneliner", "show", "job", &job])
+            .is_none_or(|it| field(&it, "BatchFlag") != Some("0"))
 }
 
 impl Step {
@@ -108,16 +106,18 @@ impl Step {
         })
     }
 
+    /// Its machines, as Slurm calls them.
+    pub fn names(&self) -> anyhow::Result<Vec<String>> {
+        super::hostlist::expand(&self.node_list)
+    }
+
     /// Each machine's name in Slurm, and its name on the network.
     pub fn hosts(&self) -> anyhow::Result<Vec<(String, String)>> {
         let records = scontrol(&["--oneliner", "show", "node", &self.node_list]).unwrap_or_default();
         let address = |record| field(record, "NodeName").zip(field(record, "NodeAddr"));
         let addresses: HashMap<_, _> = records.lines().filter_map(address).collect();
-        let names = scontrol(&["show", "hostnames", &self.node_list])?;
-        Ok(names
-            .lines()
-            .map(|name| (name.into(), addresses.get(name).unwrap_or(&name).to_string()))
-            .collect())
+        let with_address = |name: String| (name.clone(), addresses.get(&*name).map_or(name, |&it| it.into()));
+        Ok(self.names()?.into_iter().map(with_address).collect())
     }
 
     /// Why the loss of one machine would make Slurm end the whole step, if it would.
@@ -163,7 +163,7 @@ impl Step {
 
     /// Whether `srun` runs on this machine, and its process id.
     fn srun(&self) -> Option<(bool, u32)> {
-        let step = scontrol(&["--oneliner", "show", "step", &self.id]).ok()?;
+        let step = scontrol(&["--oneliner", "show", "step", &self.id])?;
         let (host, pid) = field(&step, "SrunHost:Pid")?.rsplit_once(':')?;
         let here = fs::read_to_string("/proc/sys/kernel/hostname").ok()?;
         Some((here.trim().split('.').next() == host.split('.').next(), pid.parse().ok()?))

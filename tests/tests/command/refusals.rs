@@ -81,8 +81,8 @@ fn a_node_out_of_memory() {
 #[test]
 fn an_empty_standing_key_is_refused_under_slurm() {
     let script = "mkdir -p .config/lockclock; (umask 077; : > .config/lockclock/key)
-        printf '#!/bin/sh\necho 127.0.0.1\n' > scontrol; chmod +x scontrol
-        export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=one SLURM_NODEID=0 SLURM_LOCALID=0
+        printf '#!/bin/sh\n' > scontrol; chmod +x scontrol
+        export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=127.0.0.1 SLURM_NODEID=0 SLURM_LOCALID=0
         ./lockclock run --copies 1 -- true";
     assert_one_message(Sandbox::new().shell(script).finish(), &[".config/lockclock/key is empty"]);
 }
@@ -98,8 +98,8 @@ fn a_library_that_is_cut_short_is_refused() {
 fn a_site_that_kills_a_step_at_a_failure_is_warned_of() {
     let (_network, host) = own_addresses(1);
     let script = format!(
-        "printf '#!/bin/sh\n[ $2 = config ] && echo KillOnBadExit = 1 || echo {host}\n' > scontrol; chmod +x scontrol
-        export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=one SLURM_NODEID=0 SLURM_LOCALID=0
+        "printf '#!/bin/sh\n[ $2 = config ] && echo KillOnBadExit = 1\n' > scontrol; chmod +x scontrol
+        export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST={host} SLURM_NODEID=0 SLURM_LOCALID=0
         ./lockclock run --copies 1 --on-failure restart -- true"
     );
     let finished = Sandbox::new().shell(&script).finish();

@@ -51,12 +51,11 @@ fn commands_that_share_a_report_leave_the_one_that_covers_the_job() {
 fn a_step_that_has_lost_its_first_machine_reports_the_programs_status() {
     let (sandbox, (_network, hosts)) = (Sandbox::new(), own_addresses(3));
     sandbox.compile_ranks("tests/programs/late.c");
-    let scontrol = format!("#!/bin/sh\n[ $2 != hostnames ] || echo {hosts} | tr , '\\n'\n");
-    fs::write(sandbox.path("scontrol.sh"), scontrol).unwrap();
+    fs::write(sandbox.path("scontrol.sh"), "#!/bin/sh\n").unwrap();
     sandbox.shell("install scontrol.sh scontrol").finish().success();
     let tasks = [0, 1, 2].map(|index| {
         sandbox.shell(&format!(
-            "export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST=all SLURM_LOCALID=0
+            "export PATH=$PWD:$PATH SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_STEP_NODELIST={hosts} SLURM_LOCALID=0
             SLURM_NODEID={index} exec ./lockclock run --name {} --ranks 3 --on-failure continue --failure-timeout 5s \
                 --report report -- ./late 5",
             sandbox.job_name()

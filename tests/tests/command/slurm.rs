@@ -247,3 +247,34 @@ fn a_batch_script_that_a_step_has_submitted_is_no_part_of_that_step() {
         eventually("the script", || said().filter(|it| it.contains("total") || it.contains("waiting")));
     assert!(said.contains("total 50"), "{said}");
 }
+
+#[test]
+fn a_batch_script_that_was_written_for_one_machine_uses_all_of_its_allocation() {
+    let Some(site) = Site::new() else { return };
+    site.sandbox.compile("tests/programs/team_size.c", &["-fopenmp"]);
+    let batch = |threads: &str| {
+        let line = format!(
+            "OMP_NUM_THREADS={threads} ./lockclock run --on-failure restart --summary -- ./team_size"
+        );
+        site.run(&format!("sbatch --wait --no-kill -N4 -c2 -o said -e errors --wrap '{line}'"))
+            .finish()
+            .success();
+        ["said", "errors"].map(|name| fs::read_to_string(site.sandbox.path(name)).unwrap())
+    };
+    let [said, errors] = batch("$SLURM_CPUS_PER_TASK");
+    let (team, processors) = said.trim().split_once(" of ").unwrap();
+    assert!(
+        team == processors && errors.contains("on 4 nodes") && !errors.contains("warning"),
+        "{said}{errors}"
+    );
+    assert_eq!(errors.matches("OMP_NUM_THREADS is SLURM_CPUS_PER_TASK").count(), 1, "{errors}");
+    assert_eq!(batch("3")[0], format!("3 of {processors}\n"));
+}
+
+#[test]
+fn a_step_whose_variables_have_been_cleared_does_not_run_the_program_on_each_machine() {
+    let Some(site) = Site::new() else { return };
+    let finished = site.run("srun -N2 env -i ./lockclock run --ranks 2 -- ./counter 25").finish();
+    assert_eq!(finished.stdout, "");
+    assert!(finished.failure().contains("its variables are gone"));
+}

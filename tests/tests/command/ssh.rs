@@ -225,3 +225,16 @@ fn the_end_of_a_job_leaves_another_alone_though_the_user_shares_connections() {
         assert_eq!(job.finish().success(), "begun\ndone\n");
     }
 }
+
+#[test]
+fn the_hosts_of_a_pbs_or_lsf_job_are_used() {
+    let Some(site) = Site::new() else { return };
+    fs::write(site.sandbox.path("allocated"), "127.0.0.[1-4]\n").unwrap();
+    for variable in ["PBS_NODEFILE", "LSB_DJOB_HOSTFILE"] {
+        let job =
+            site.shell(&format!("{variable}=allocated ./lockclock run --summary --ranks 4 -- ./counter 20"));
+        let finished = job.finish();
+        assert!(finished.stderr.contains("on 4 nodes"), "{finished:?}");
+        assert_eq!(finished.success(), "total 80\n");
+    }
+}

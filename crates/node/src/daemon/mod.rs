@@ -512,6 +512,9 @@ impl<'a> Daemon<'a> {
         let remedy = match error.raw_os_error() {
             Some(libc::EMFILE) => "; raise `ulimit -n`, or use more nodes",
             Some(libc::EAGAIN) => "; raise `ulimit -u`, or use more machines",
+            Some(libc::EPERM) => {
+                "; a container must allow personality(), which turns address randomisation off (see `lockclock doctor`)"
+            }
             _ => "",
         };
         self.complain(format!("cannot start the program: {error}{remedy}"));

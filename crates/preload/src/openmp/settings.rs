@@ -2,8 +2,11 @@
 
 use super::lineage::{Lineage, MAX_ACTIVE_LEVELS};
 use super::schedule::{Kind, Schedule};
+use crate::base::context::MAIN;
 use crate::base::cores::{cores, processors};
+use crate::base::program::program;
 use lockclock::runtime;
+use lockclock_protocol::job::Welcome;
 use std::env;
 
 /// Each task has its own, and passes them on to the regions and tasks that it makes.
@@ -37,6 +40,7 @@ impl Settings {
             read("OMP_NESTED", boolean).unwrap_or(sizes.as_ref().is_some_and(|sizes| sizes.len() > 1));
         let levels = read("OMP_MAX_ACTIVE_LEVELS", |text| text.parse().ok());
         let has_sizes = sizes.is_some();
+        sizes.iter().filter(|_| !is_nested).for_each(|sizes| warn_of_idle_machines(sizes[0]));
         let sizes = sizes.unwrap_or_else(|| vec![processors()]);
         if read("OMP_CANCELLATION", boolean) == Some(true) {
             runtime::warn(format_args!("OMP_CANCELLATION is ignored, so `cancel` constructs do nothing"));
@@ -92,6 +96,20 @@ impl Settings {
         let is_uniform = self.threads.iter().all(|&size| size == self.threads[0]);
         self.threads[..if is_uniform { MAX_ACTIVE_LEVELS } else { 1 }].fill(threads);
         self.has_sizes = true;
+    }
+}
+
+/// A script that was written for one machine sets the variable to that machine's cores. A team of one is asked for on purpose.
+fn warn_of_idle_machines(threads: u32) {
+    let (Welcome { job, worker, .. }, machines) = (runtime::welcome(), program().machines);
+    if *worker != MAIN || machines == 1 || threads == 1 {
+        return;
+    }
+    let places = u32::from(job.slots()) * u32::from(job.workers_per_node.get());
+    if threads <= places / 2 {
+        runtime::warn(format_args!(
+            "OMP_NUM_THREADS={threads} leaves half of the {machines} machines idle, or more; unset it, or set it to {places}"
+        ));
     }
 }
 
