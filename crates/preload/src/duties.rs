@@ -4,7 +4,7 @@
 //! give that up, so no service needs to know of another.
 
 use crate::base::{outer_sections, stack};
-use crate::remote::descriptors;
+use crate::remote::{coherence, descriptors};
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
 use crate::trap::delivery;
@@ -57,6 +57,7 @@ fn hand_over(call: &Call) {
 /// All of that but what another thread can recall when it needs it.
 fn pass_on(call: &Call) {
     restart::files::before_publishing();
+    coherence::before_publishing();
     streams::discard_all();
     output::before(call);
     mappings::unseen::show();

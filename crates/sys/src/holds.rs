@@ -1,6 +1,7 @@
 //! Which files a process has mapped, and which its descendants have at all.
 
 use crate::descendants::{children, children_of, numbered};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ffi::CString;
@@ -35,6 +36,21 @@ pub fn of_descendants() -> Option<BTreeMap<u64, Hold>> {
         holds.extend(String::from_utf8_lossy(&maps).lines().filter_map(inode_in));
     }
     Some(firmest(holds))
+}
+
+/// Has the servers of the files that this process's descendants have open be sent their writes, as asking for the times does.
+pub fn flush_descendants() {
+    let mut left = children();
+    while let Some(process) = left.pop() {
+        left.extend(children_of(process));
+        let folder = format!("/proc/{process}/fd");
+        for number in numbered(&CString::new(&*folder).expect("it has no zero byte")) {
+            // One that has just been closed has been flushed by that.
+            let _is_open =
+                statx(CWD, format!("{folder}/{number}"), AtFlags::STATX_FORCE_SYNC, StatxFlags::MTIME)
+                    .is_ok();
+        }
+    }
 }
 
 /// The firmest hold by which a process could write to a file, of all that this one may look into but the `excepted`.

@@ -25,6 +25,7 @@ pub mod spool;
 pub mod stack;
 pub mod stand_in;
 pub mod tasks;
+pub mod turnstile;
 pub mod user_signal;
 pub mod warden;
 pub mod watcher;

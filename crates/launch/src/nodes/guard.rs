@@ -1,4 +1,5 @@
-//! Stops the job before a child locks a [stand-in](lockclock_sys::stand_in). Where there is a warden, that does so.
+//! Stops the job before a child locks a [stand-in](lockclock_sys::stand_in), and [renews](lockclock_sys::watcher::renewal) the names that
+//! one uses. Where there is a warden, that does so.
 
 use super::leftovers::leave_to_answer;
 use super::privileges;
@@ -86,7 +87,8 @@ impl Guard {
 
     fn watch(&self, socket: UnixStream) {
         // It is a stranger, or has been killed.
-        let Ok(arrival) = Arrival::read(socket.into()) else { return };
+        let Ok(mut arrival) = Arrival::read(socket.into()) else { return };
+        let mut renewal = arrival.renewal.take();
         let ([parent, _], mut state) = (arrival.ticket, self.state());
         let Some(listener) = arrival.admit().map(Arc::new) else { return };
         if state.has_handed_over {
@@ -101,7 +103,12 @@ impl Guard {
             }
             let Some(call) = (news == News::Call).then(|| listener.take()).flatten() else { continue };
             match objection(&call, parent) {
-                None => listener.answer(&call, None),
+                None => {
+                    // A server may be slow, and other children need not wait for it.
+                    drop(state);
+                    renewal.iter_mut().for_each(|it| it.prepare(&call));
+                    listener.answer(&call, None)
+                }
                 Some(reason) => {
                     let order = Order::Stop(Ending { status: Ending::FAILED, reason: Some(reason) });
                     // If no node is left, the job is over already.

@@ -18,6 +18,7 @@ use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{
     adopt_orphans, children, children_of, end_descendants, end_descendants_within, reap_orphans,
 };
+use lockclock_sys::turnstile;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::fs::FileType;
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -29,7 +30,7 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 use tracing::debug;
@@ -91,8 +92,8 @@ pub struct Local {
     /// Children from before the job, such as a shell's `>(tee log)`.
     strangers: Vec<Pid>,
     gatherers: Vec<(Stream, Gatherer)>,
-    /// Where a byte has all of standard output shown.
-    output: Option<OwnedFd>,
+    /// Where a byte has all of each stream shown.
+    bells: Arc<Mutex<Vec<(Stream, OwnedFd)>>>,
     spool: Option<Arc<Spool>>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
     restarts: bool,
@@ -139,7 +140,7 @@ impl Local {
             pids,
             strangers,
             gatherers,
-            output: None,
+            bells: Arc::default(),
             spool: None,
             restarts,
             guard: (!restarts).then(Guard::open).transpose()?,
@@ -201,14 +202,16 @@ impl Local {
         let (shown, flushed) = (self.audience.clone(), self.audience.clone());
         let (show, flushed) = (move |bytes: &[u8]| shown.show(stream, bytes), move || flushed.note_flushed());
         let style = Style { redraws: style.redraws || stream == Stream::Err, ..style.clone() };
-        let (end, bell, gatherer) = if style.is_piped {
+        let is_piped = style.is_piped;
+        let (end, bell, gatherer) = if is_piped {
             pipes::gather(show, flushed)?
         } else {
             let (socket, gatherer) = output::gather(style, tags.clone(), show, flushed)?;
             (socket.try_clone()?.into(), socket.into(), gatherer)
         };
-        if stream == Stream::Out {
-            self.output = Some(bell);
+        // A socket's gatherer cannot end while it has a bell, and nobody asks for its errors.
+        if stream == Stream::Out || is_piped {
+            self.bells.lock().expect("a panic aborts").push((stream, bell));
         }
         self.gatherers.push((stream, gatherer));
         Ok(end)
@@ -221,11 +224,22 @@ impl Local {
 
     /// Has all that the workers have written to standard output shown, even unfinished lines.
     pub fn flush_output(&self) {
-        self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
+        ring(&self.bells, |stream| stream == Stream::Out);
         if let Some(spool) = &self.spool {
             spool.flush();
             self.audience.note_flushed();
         }
+    }
+
+    /// Opens this machine's [`turnstile`]. `await_shown` is to wait until what the audience has been given has been shown, once
+    /// that has heard of so many more flushes.
+    pub fn open_turnstile(&self, await_shown: impl Fn(usize) + Send + 'static) -> std::io::Result<()> {
+        let (bells, spool) = (self.bells.clone(), self.spool.clone());
+        let show_all = move || {
+            spool.iter().for_each(|it| it.catch_up());
+            await_shown(ring(&bells, |_| true));
+        };
+        self.guard.as_ref().map_or(Ok(()), |guard| turnstile::open(&guard.name, show_all))
     }
 
     /// Waits while a child of the program's has an input open that is not complete. It would take our going for its end.
@@ -306,6 +320,12 @@ impl Local {
     }
 }
 
+/// Gives how many have been heard. A gatherer that has ended has shown all.
+fn ring(bells: &Mutex<Vec<(Stream, OwnedFd)>>, is_wanted: impl Fn(Stream) -> bool) -> usize {
+    let bells = bells.lock().expect("a panic aborts");
+    bells.iter().filter(|(stream, bell)| is_wanted(*stream) && rustix::io::write(bell, b"\n").is_ok()).count()
+}
+
 fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std::io::Result<Command> {
     // If lockclock has been installed again, its path may lead to another build, or to nothing.
     let path = own_path()?;
@@ -379,7 +399,7 @@ impl Nodes for Local {
 impl Drop for Local {
     /// Kills whatever is left and not spared, and waits until the last output has been shown.
     fn drop(&mut self) {
-        self.output = None;
+        self.bells.lock().expect("a panic aborts").clear();
         self.guard.iter().for_each(|guard| guard.close());
         if self.spares_children {
             // A node's workers die with it. One that has been reaped is no child any more.

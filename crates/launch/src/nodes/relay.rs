@@ -67,6 +67,8 @@ pub enum Down {
     Picture(ByteBuf),
     /// See [`Nodes::spare_children`].
     SpareChildren,
+    /// The answer to [`Up::Mark`].
+    Marked,
 }
 
 /// The next that the job's input has.
@@ -91,6 +93,8 @@ pub enum Up {
     Stop(String),
     /// Someone on the relay's machine wants a picture of the job.
     Query,
+    /// To be answered once all output before it has been shown.
+    Mark,
     Beat,
     /// None of the job's nodes and workers is left here, and all their output has been sent.
     Closed,
@@ -124,6 +128,10 @@ impl Sink for Head {
             Ok(whole) => super::rewrites::in_pieces(&[whole]).for_each(|it| Self::tell(&Up::Rewrite(Ok(it)))),
             failure => Self::tell(&Up::Rewrite(failure)),
         }
+    }
+
+    fn note_flushed(&self) {
+        Self::tell(&Up::Mark);
     }
 
     fn input_pipe(&self) -> Option<PipeReader> {
@@ -166,7 +174,14 @@ pub fn serve() -> anyhow::Result<u8> {
     };
     let (head, has_input) =
         (Arc::new(Head { input: gauge.clone(), leftovers: Mutex::default() }), slots.start == 0);
+    let ((marked, marks), keeps_turns) = (mpsc::channel(), style.is_piped);
     let mut nodes = Local::start(slots, &program, environment, style, input, head.clone())?;
+    if keeps_turns {
+        nodes.open_turnstile(move |flushes| {
+            Head::tell(&Up::Mark);
+            marks.iter().take(flushes + 1).for_each(drop);
+        })?;
+    }
     let ((inputs, to_feed), fed) = (mpsc::channel(), gauge.clone());
     threads::spawn(move || feed(writer, &fed, &to_feed));
     let is_busy = Arc::new(AtomicBool::new(true));
@@ -201,6 +216,7 @@ pub fn serve() -> anyhow::Result<u8> {
             // The feeder leaves at the input's end.
             Down::Input(input) => drop(inputs.send(input)),
             Down::Picture(json) => socket::send(askers.try_recv().into_iter().collect(), json.into_vec()),
+            Down::Marked => marked.send(())?,
             Down::Start(_) => bail!("the head said start twice"),
         }
         nodes.tidy();

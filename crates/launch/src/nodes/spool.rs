@@ -141,6 +141,11 @@ impl Spool {
         mirror.stage = Stage::Open;
     }
 
+    /// Shows all that has been added.
+    pub fn catch_up(&self) {
+        self.attempt(|mirror| self.show_rest(mirror));
+    }
+
     /// Passes on all that has been written or changed.
     pub fn flush(&self) {
         self.attempt(|mirror| self.pass_all_on(mirror, false));

@@ -290,6 +290,8 @@ impl Listener {
                 }
                 Up::Stop(reason) => self.audience.tell(Event::Stop(reason)),
                 Up::Query => self.ask(),
+                // If the connection has been closed, nobody waits.
+                Up::Mark => drop(self.outbox.send(Some(Down::Marked))),
                 Up::Beat => {}
                 Up::Closed => self.is_closed.store(true, Relaxed),
             }

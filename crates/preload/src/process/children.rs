@@ -274,9 +274,15 @@ pub fn wait(call: SystemCall) -> Emulated {
     {
         tried.push(parent);
         result = forward::make_in(parent, call).unwrap_or(result);
-        output::stand_ins::attend_to(parent);
+        attend_to(parent);
     }
     Some(result)
+}
+
+/// Follows a wait in another thread's process.
+fn attend_to(parent: WorkerId) {
+    output::stand_ins::attend_to(parent);
+    output::turns::after_wait(parent);
 }
 
 /// No one process can sleep on all the program's children, so their parents are asked round after round. The call's
@@ -306,7 +312,7 @@ fn wait_among(
             match result {
                 None | Some(Err(Errno::CHILD)) => {}
                 Some(result) if is_none(result) => outcome = result,
-                Some(result) => return (output::stand_ins::attend_to(parent), Some(result)).1,
+                Some(result) => return (attend_to(parent), Some(result)).1,
             }
         }
         (outcome.is_err() || look.arguments == call.arguments).then_some(outcome)

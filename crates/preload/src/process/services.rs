@@ -153,6 +153,7 @@ fn wait_for_child(call: SystemCall) -> Emulated {
             && !crate::base::context::is_alone()
         {
             crate::restart::files::gather_output(lockclock_sys::warden::Occasion::Wait);
+            output::turns::after_wait(me());
         }
         // The child may have written to a mapped file. A `wait4` that finds none ended gives 0, and one for a child
         // whose end is ignored gives `ECHILD`.
@@ -180,6 +181,9 @@ pub fn needs_making(call: SystemCall) -> bool {
 fn make_here(call: SystemCall) -> Emulated {
     let sequel = Sequel::of(call);
     let hears = channels::before(call);
+    if hears || call.sleeps() {
+        coherence::note_hearing();
+    }
     // In a stub, another thread's interrupt would end the wait.
     let may_wait = || !is_alone() && channels::may_wait(call);
     let enters = [libc::SYS_chdir, libc::SYS_fchdir].contains(&call.number);

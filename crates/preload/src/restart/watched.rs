@@ -20,6 +20,8 @@ const NOT_RUN: i32 = 127;
 /// child takes no lock.
 static PLANS: [AtomicPtr<Plan>; 2] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 2];
 static IS_GUARDED: Flag = Flag::new();
+/// Whether each child has the guarded plan, [with renewal](Plan::renewing).
+static RENEWS: Flag = Flag::new();
 /// Where children are watched if there is no warden.
 static COMMANDS_DOOR: OnceLock<String> = OnceLock::new();
 
@@ -28,11 +30,7 @@ pub struct Guard(());
 
 impl Guard {
     pub fn raise() -> Self {
-        if let Some(door) = COMMANDS_DOOR.get() {
-            let is_admitted = door.starts_with(&stand_in::doors_prefix());
-            let ticket = [signals::own_process() as u32, 0];
-            set_plan(true, is_admitted.then(|| Plan::new(door.clone(), ticket, stand_in::rules())));
-        }
+        plan_for_command();
         IS_GUARDED.set(true);
         Self(())
     }
@@ -41,6 +39,27 @@ impl Guard {
 impl Drop for Guard {
     fn drop(&mut self) {
         IS_GUARDED.set(false);
+    }
+}
+
+/// Has the names that this process's children use looked up again, from the next child on.
+pub fn renew_names() {
+    if !effects::is_confined() {
+        RENEWS.set(true);
+        plan_for_command();
+    }
+}
+
+/// The name of the door at which this machine's command watches children, in a job without wardens.
+pub fn commands_door() -> Option<&'static str> {
+    COMMANDS_DOOR.get().map(String::as_str)
+}
+
+fn plan_for_command() {
+    if let Some(door) = commands_door() {
+        let is_admitted = door.starts_with(&stand_in::doors_prefix());
+        let ticket = [signals::own_process() as u32, 0];
+        set_plan(true, is_admitted.then(|| Plan::new(door.into(), ticket, stand_in::rules())));
     }
 }
 
@@ -57,10 +76,11 @@ fn plan_if(is_guarded: bool) -> Option<&'static Plan> {
 }
 
 fn plan() -> Option<&'static Plan> {
-    plan_if(IS_GUARDED.get())
+    plan_if(IS_GUARDED.get() || RENEWS.get() && !effects::is_confined())
 }
 
 fn set_plan(is_guarded: bool, wanted: Option<Plan>) {
+    let wanted = wanted.map(|it| if is_guarded && RENEWS.get() { it.renewing() } else { it });
     if wanted.as_ref() != plan_if(is_guarded) {
         let wanted = wanted.map_or(std::ptr::null_mut(), |it| Box::into_raw(Box::new(it)));
         PLANS[usize::from(is_guarded)].store(wanted, SeqCst);

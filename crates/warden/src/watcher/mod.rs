@@ -27,6 +27,7 @@ use lockclock_protocol::restart::{ChildsDeed, Driver, Over, Record, Seen};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::stand_in;
 use lockclock_sys::warden::{Change, Name};
+use lockclock_sys::watcher::renewal::Renewal;
 use lockclock_sys::watcher::{Arrival, Call, Listener, News, Plan};
 use rustix::io::Errno;
 use std::io;
@@ -100,7 +101,8 @@ pub fn admit(term: &Term, door: &UnixListener) {
 
 fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
     // It is a stranger, or has been killed.
-    let Ok(arrival) = Arrival::read(socket.into()) else { return Ok(()) };
+    let Ok(mut arrival) = Arrival::read(socket.into()) else { return Ok(()) };
+    let renewal = arrival.renewal.take();
     let (child, [parent, former]) = (arrival.process, arrival.ticket);
     let (worker, recorder) = term
         .with(|state| (state.run.nodes.workers.get(&parent).copied(), state.run.workers.recorder.clone()))?;
@@ -116,7 +118,7 @@ fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
     let Some(listener) = arrival.admit() else { return Ok(()) };
     let family = Arc::new(Family { child, listener, held: Mutex::new(Some(Vec::new())) });
     term.warden.with(|state| state.families.push(family.clone()));
-    watcher.follow(&family);
+    watcher.follow(&family, renewal);
     let outcome = note_end(term, child);
     term.warden.with(|state| state.families.retain(|it| !Arc::ptr_eq(it, &family)));
     outcome
@@ -146,7 +148,7 @@ pub fn hand_over(warden: &Warden) {
 
 impl Watcher<'_> {
     /// Returns once the family has ended, or has been handed over.
-    fn follow(&self, family: &Family) {
+    fn follow(&self, family: &Family, mut renewal: Option<Renewal>) {
         let mut is_settled = true;
         loop {
             match family.listener.wait((!is_settled).then_some(Recorder::SETTLING_TIME)) {
@@ -160,6 +162,7 @@ impl Watcher<'_> {
                     let mut held = family.held.lock().expect("a panic aborts");
                     let Some(held) = held.as_mut() else { return };
                     let Some(call) = family.listener.take() else { continue };
+                    renewal.iter_mut().for_each(|it| it.prepare(&call));
                     match self.consider(&call, &family.listener) {
                         Ok(outcome) => family.listener.answer(&call, outcome),
                         // The caller is about to be killed, unless the program's end stands.

@@ -1,13 +1,15 @@
 //! A child takes no token. So its machine is made to hear of the job's changes before it starts, and the others of its own once it
-//! has been waited for.
+//! has been waited for, or may have told its parent of them. What other machines' children have done to names is not known, so its
+//! own lookups are [watched](watched::renew_names) once there have been any.
 
 use super::caches::{self, Subject};
 use super::messages::Want;
-use super::{names, post, privately, undisturbed};
-use crate::base::context::{MAIN, ProcessWide, me};
+use super::{HERE, names, post, privately, undisturbed};
+use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::signature::Name;
 use crate::remote::try_ask;
-use lockclock_sys::clock;
+use crate::restart::watched;
+use lockclock_sys::{clock, holds};
 use rustix::time::{ClockId, clock_gettime};
 
 /// A server's times may be so coarse, and its clock so slow, in all.
@@ -18,10 +20,55 @@ static RENEWED: ProcessWide<(u32, u64)> = ProcessWide::new((0, 0));
 /// The time of day, in seconds, when this process last knew that no child had changed a file under its cache.
 static CHECKED: ProcessWide<i64> = ProcessWide::new(0);
 
+/// Whether this process has started a child that may still run.
+static HAS_STARTED: Flag = Flag::new();
+/// Whether it may have heard from one since it last synchronised.
+static HAS_HEARD: Flag = Flag::new();
+
+/// To be called before each child.
+pub fn note_start() {
+    HAS_STARTED.set(true);
+}
+
+/// To be told of each call by which a child could say that it has written.
+pub fn note_hearing() {
+    if HAS_STARTED.get() {
+        HAS_HEARD.set(true);
+    }
+}
+
+/// Whether a child that still runs may have told of changes since this was last asked. The servers then have what it has written.
+pub fn take_news() -> bool {
+    if !HAS_HEARD.get() {
+        return false;
+    }
+    HAS_HEARD.set(false);
+    let has_child = privately(|| !lockclock_sys::descendants::children().is_empty());
+    HAS_STARTED.set(has_child);
+    let is_needed =
+        |()| post::with_manager(None, |it| it.paths.has_changed_any() || !it.holders().is_empty());
+    let is_news = has_child && (super::is_in_use() || try_ask(MAIN, is_needed, ()) == Some(true));
+    if is_news {
+        privately(holds::flush_descendants);
+    }
+    is_news
+}
+
 /// Renews each folder that the job has changed since this process last did that.
 pub fn renew_folders() {
     // A process's first change is reported before it is first granted the token of names.
-    if try_ask(MAIN, |()| post::with_manager(None, |it| it.paths.has_changed_any()), ()) != Some(true) {
+    let tell = |(machine, is_in_use)| {
+        post::with_manager(None, |it| (it.note_child(machine, is_in_use), it.paths.has_changed_any()))
+    };
+    let own = (
+        privately(|| (caches::machine(), HERE.find().and_then(|it| it.key).map(|it| it.cache.device))),
+        super::is_in_use(),
+    );
+    let (may_miss_names, has_changed_any) = try_ask(MAIN, tell, own).unwrap_or_default();
+    if may_miss_names {
+        privately(watched::renew_names);
+    }
+    if !has_changed_any {
         return;
     }
     // Whoever gives that token up has reported all of its changes.

@@ -10,6 +10,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// A worker, and the cache through which it uses a file.
 pub type Client = (WorkerId, Cache);
 
+/// A machine, and the device of a working directory there if that has tokens. Two mounts of one server have two caches.
+pub type Site = (u64, Option<u64>);
+
 #[derive(Debug, PartialEq)]
 pub enum Order {
     Grant(Grant),
@@ -25,6 +28,9 @@ pub struct Manager {
     /// Whether that has been lost, so that a file which is not listed may have been written too.
     has_forgotten: bool,
     pub paths: Paths,
+    /// Where children have been started, and whether any of their parents had met a file system that needs tokens.
+    childrens_sites: BTreeSet<Site>,
+    has_cached_children: bool,
     /// The tokens that would not do.
     in_vain: BTreeSet<Key>,
     outbox: Vec<(WorkerId, Key, Order)>,
@@ -77,6 +83,13 @@ impl Manager {
 
     pub fn handle_naming(&mut self, key: Key, naming: Naming) {
         self.in_vain.extend((!self.paths.admits(key, naming)).then_some(key));
+    }
+
+    /// Notes that a child is about to start. True if its machine may not know what earlier ones have done to names.
+    pub fn note_child(&mut self, site: Site, is_in_use: bool) -> bool {
+        self.childrens_sites.insert(site);
+        self.has_cached_children |= is_in_use;
+        self.has_cached_children && (self.childrens_sites.len() > 1 || self.has_forgotten)
     }
 
     /// The workers that may have a regular file open.

@@ -28,6 +28,7 @@ mod names;
 mod paths;
 mod post;
 
+pub use children::note_hearing;
 pub use messages::Want;
 
 use crate::base::context::{ACTIVE, MAIN, in_program, is_alone, is_child, is_deputy, me};
@@ -182,6 +183,7 @@ fn flush_other_machines() {
 /// To be called before a child is started. It has no tokens, but opens its files afterwards.
 pub fn before_spawn() {
     if applies() {
+        children::note_start();
         flush_other_machines();
         undisturbed(|| privately(|| names::look_up(HERE)));
         if !is_alone() && in_program() {
@@ -199,6 +201,13 @@ pub fn after_wait() {
     }
     if in_program() && (!runtime::in_handler() || runtime::handlers::may_call()) {
         children::renew_files();
+    }
+}
+
+/// To be called before the thread lets others go on. They must see what its children have told it of.
+pub fn before_publishing() {
+    if applies() && !is_alone() && in_program() && !runtime::in_handler() && children::take_news() {
+        after_wait();
     }
 }
 

@@ -19,6 +19,7 @@ pub mod parked;
 pub mod real_file;
 mod reserved;
 pub mod stand_ins;
+pub mod turns;
 
 use crate::base::context::{Flag, MAIN, ProcessWide, in_program, is_alone, is_deputy, is_rank, me};
 use crate::base::errors::last_error;
@@ -541,6 +542,7 @@ pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     flush_own();
     files::gather_output(lockclock_sys::warden::Occasion::Spawn);
+    turns::before_spawn(me());
 }
 
 fn index_of(descriptor: c_int) -> Option<usize> {

@@ -9,6 +9,9 @@
 //! A handler without `SA_RESTART` makes a waiting call fail with `EINTR`, which `dash` does not expect of `cd` or of a pattern. So each
 //! handler of `SIGCHLD` is given that flag. No program can rely on its lack, since the signal may as well come just before a call.
 
+pub mod names;
+pub mod renewal;
+
 use crate::descriptor::{FIRST_PRIVATE, peers_user, receive_file, send_file};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_ulong};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -47,6 +50,7 @@ pub struct Plan {
     /// The abstract name of a listening stream socket.
     door: String,
     ticket: Ticket,
+    renews: bool,
     /// Each instruction is a word.
     filter: Vec<u64>,
 }
@@ -54,36 +58,53 @@ pub struct Plan {
 /// Tells the watcher whose child has come. It means what the watcher likes.
 pub type Ticket = [u32; 2];
 
+fn instruction(code: u32, [yes, no]: [u64; 2], operand: u32) -> u64 {
+    u64::from(code) | yes << 16 | no << 24 | u64::from(operand) << 32
+}
+
+fn load(offset: usize) -> u64 {
+    instruction(BPF_LD | BPF_W | BPF_ABS, [0, 0], offset as u32)
+}
+
 impl Plan {
     /// Every call of a 32-bit program is reported too, since its numbers mean other things.
     pub fn new(door: String, ticket: Ticket, rules: impl IntoIterator<Item = Rule>) -> Self {
-        let word = |code: u32, [yes, no]: [u64; 2], operand: u32| {
-            u64::from(code) | yes << 16 | no << 24 | u64::from(operand) << 32
-        };
-        let load = |offset: usize| word(BPF_LD | BPF_W | BPF_ABS, [0, 0], offset as u32);
-        let skip_unless = |value: u32, count| word(BPF_JMP | BPF_JEQ, [0, count], value);
+        let report = instruction(BPF_RET, [0, 0], libc::SECCOMP_RET_USER_NOTIF);
+        let filter = vec![
+            load(offset_of!(libc::seccomp_data, arch)),
+            instruction(BPF_JMP | BPF_JEQ, [1, 0], X86_64),
+            report,
+            load(offset_of!(libc::seccomp_data, nr)),
+            instruction(BPF_JMP | BPF_JGE, [0, 1], X32),
+            report,
+            instruction(BPF_RET, [0, 0], libc::SECCOMP_RET_ALLOW),
+        ];
+        let handlers = Rule::When(libc::SYS_rt_sigaction, 0, libc::SIGCHLD as u32);
+        Self { door, ticket, renews: false, filter }.with(rules.into_iter().chain([handlers]))
+    }
+
+    /// The same, for a child that needs a [`Renewal`](renewal::Renewal).
+    pub fn renewing(self) -> Self {
+        Self { renews: true, ..self }.with(names::rules_for(|_| true))
+    }
+
+    fn with(mut self, rules: impl Iterator<Item = Rule>) -> Self {
+        let skip_unless = |value: u32, count| instruction(BPF_JMP | BPF_JEQ, [0, count], value);
         let number = load(offset_of!(libc::seccomp_data, nr));
-        let report = word(BPF_RET, [0, 0], libc::SECCOMP_RET_USER_NOTIF);
-        let mut filter = vec![load(offset_of!(libc::seccomp_data, arch))];
-        filter.extend([word(BPF_JMP | BPF_JEQ, [1, 0], X86_64), report]);
-        filter.extend([number, word(BPF_JMP | BPF_JGE, [0, 1], X32), report]);
-        for rule in rules.into_iter().chain([Rule::When(libc::SYS_rt_sigaction, 0, libc::SIGCHLD as u32)]) {
+        let report = instruction(BPF_RET, [0, 0], libc::SECCOMP_RET_USER_NOTIF);
+        let allow = self.filter.pop();
+        for rule in rules {
             match rule {
-                Rule::Always(call) => filter.extend([skip_unless(call as u32, 1), report]),
+                Rule::Always(call) => self.filter.extend([skip_unless(call as u32, 1), report]),
                 Rule::When(call, index, value) => {
                     let argument = load(offset_of!(libc::seccomp_data, args) + index * size_of::<u64>());
-                    filter.extend([
-                        skip_unless(call as u32, 4),
-                        argument,
-                        skip_unless(value, 1),
-                        report,
-                        number,
-                    ])
+                    let test = [skip_unless(call as u32, 4), argument, skip_unless(value, 1), report, number];
+                    self.filter.extend(test)
                 }
             }
         }
-        filter.push(word(BPF_RET, [0, 0], libc::SECCOMP_RET_ALLOW));
-        Self { door, ticket, filter }
+        self.filter.extend(allow);
+        self
     }
 
     /// For a new child. Returns once the watcher has [admitted](Arrival::admit) it, with a listener or without.
@@ -102,7 +123,7 @@ impl Plan {
             return Err(Errno::PERM.into());
         }
         let send = |bytes: &[u8]| retry_on_intr(|| net::send(&socket, bytes, SendFlags::NOSIGNAL));
-        send(self.ticket.map(u32::to_ne_bytes).as_flattened())?;
+        send([self.ticket[0], self.ticket[1], self.renews.into()].map(u32::to_ne_bytes).as_flattened())?;
         match self.install() {
             Ok(listener) => send_file(socket.as_fd(), listener.as_fd())?,
             Err(_) => drop(send(&[NO_LISTENER])?),
@@ -181,6 +202,8 @@ pub struct Arrival {
     pub process: u32,
     /// That of its [`Plan`].
     pub ticket: Ticket,
+    /// If its plan is [`Plan::renewing`].
+    pub renewal: Option<renewal::Renewal>,
     /// None, if the kernel has refused it one.
     pub listener: Option<Listener>,
 }
@@ -192,14 +215,15 @@ impl Arrival {
             return Err(Errno::PERM.into());
         }
         let process = net::sockopt::socket_peercred(&socket)?.pid.as_raw_pid() as u32;
-        let mut words = [[0; 4]; 2];
+        let mut words = [[0; 4]; 3];
         retry_on_intr(|| net::recv(&socket, words.as_flattened_mut(), net::RecvFlags::WAITALL))?;
         let mut byte = [0];
         let listener = receive_file(&socket, &mut byte).map(Listener::new);
         if listener.is_none() && byte != [NO_LISTENER] {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        Ok(Self { socket, process, ticket: words.map(u32::from_ne_bytes), listener })
+        let [ticket @ .., renews] = words.map(u32::from_ne_bytes);
+        Ok(Self { socket, process, ticket, renewal: (renews != 0).then(Default::default), listener })
     }
 
     /// Lets it go on. Nothing comes of that if it has been killed meanwhile.
