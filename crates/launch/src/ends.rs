@@ -29,6 +29,8 @@ pub struct Ends {
     pub piped_file: Option<PipedFile>,
     /// How its own output is, if that is a file.
     pub output_shape: Option<Shape>,
+    /// Its errors go to a file.
+    pub errors_are_file: bool,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -38,6 +40,11 @@ pub struct Ends {
     pub is_relayed: bool,
     /// Its output goes to Slurm's process on this machine, which passes on only whole lines until the task ends.
     pub is_slurms: bool,
+}
+
+/// Whether this process's do.
+pub fn errors_are_file() -> bool {
+    fs::metadata("/proc/self/fd/2").is_ok_and(|it| it.is_file())
 }
 
 impl Ends {
@@ -67,6 +74,7 @@ impl Ends {
             is_indirect,
             piped_file: sources.filter(|_| is_indirect && adjourns).find_map(PipedFile::after),
             output_shape: Shape::own(),
+            errors_are_file: errors_are_file(),
             is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),

@@ -8,6 +8,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 /// How its name begins.
 pub const NAME: &str = "spooled-output-";
+/// The same for a plainer file, which stands in for one that takes the errors.
+pub const ERRORS_NAME: &str = "spooled-errors-";
 /// The size of a huge page, so that a freed piece is a hole whatever backs the file.
 pub const PIECE_BYTES: u64 = 2 << 20;
 /// The most that is kept for a program that seeks.
@@ -22,9 +24,17 @@ pub fn path_of(file: BorrowedFd) -> String {
 
 /// Whether a descriptor leads to one.
 pub fn is_spool(file: BorrowedFd) -> bool {
-    let has_name =
-        |link: &[u8]| link.strip_prefix(b"/memfd:").is_some_and(|it| it.starts_with(NAME.as_bytes()));
-    rustix::fs::readlink(path_of(file), Vec::new()).is_ok_and(|it| has_name(it.as_bytes()))
+    has_name(file, NAME)
+}
+
+/// Whether it leads to one for errors.
+pub fn is_for_errors(file: BorrowedFd) -> bool {
+    has_name(file, ERRORS_NAME)
+}
+
+fn has_name(file: BorrowedFd, name: &str) -> bool {
+    let is_so = |link: &[u8]| link.strip_prefix(b"/memfd:").is_some_and(|it| it.starts_with(name.as_bytes()));
+    rustix::fs::readlink(path_of(file), Vec::new()).is_ok_and(|it| is_so(it.as_bytes()))
 }
 
 /// The parts of a file that are no holes. It moves the descriptor's offset.

@@ -345,7 +345,7 @@ impl<'a> Head<'a> {
                 }
             }
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
-            Event::Up(_, Up::Beat | Up::Stage(..)) => {}
+            Event::Up(_, Up::Beat | Up::Stage(..) | Up::Errors(_)) => {}
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
             Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
             Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),
@@ -455,6 +455,10 @@ fn start(
                 break;
             }
             // The loop may be waiting for the reader of the output.
+            if let Up::Errors(bytes) = &up {
+                write_errors(bytes);
+                continue;
+            }
             if let Up::Stage(incarnation, stage) = up {
                 signals::note_stage_in(incarnation, stage);
             }
@@ -470,13 +474,17 @@ fn start(
     Ok(sender)
 }
 
+fn write_errors(bytes: &[u8]) {
+    WRITERS.fetch_add(1, Relaxed);
+    // There is nowhere to tell of a failure to write errors.
+    let _ = io::stderr().write_all(bytes);
+    WRITERS.fetch_sub(1, Relaxed);
+}
+
 fn show_errors(mut stderr: ChildStderr) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(count @ 1..) = stderr.read(&mut buffer) {
-        WRITERS.fetch_add(1, Relaxed);
-        // There is nowhere to tell of a failure to write errors.
-        let _ = io::stderr().write_all(&buffer[..count]);
-        WRITERS.fetch_sub(1, Relaxed);
+        write_errors(&buffer[..count]);
     }
 }
 

@@ -366,6 +366,11 @@ impl Sink for Tap {
                 Streams::Own => _ = write_output(bytes),
             },
             Stream::Out => _ = self.hold(bytes),
+            Stream::Err
+                if self.setting.ends.errors_are_file && self.term.warden.streams == Streams::Heads =>
+            {
+                tell(&Up::Errors(bytes.to_vec().into()))
+            }
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }
     }

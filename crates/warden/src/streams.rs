@@ -56,6 +56,8 @@ pub enum Up {
     Output(u64, ByteBuf),
     /// Output for a terminal, which has waited for no checkpoint.
     Unheld(ByteBuf),
+    /// Errors for a file, which no other machine's may come into.
+    Errors(ByteBuf),
     /// Changes to the output's file, from this incarnation.
     Rewrite(u32, Rewrite),
     Progress(Progress),

@@ -8,7 +8,7 @@ use crate::terminal::say;
 use crate::threads;
 use lockclock_node::control;
 use lockclock_sys::descendants::{children, children_of, end_descendants, numbered};
-use lockclock_sys::spool::{is_spool, path_of};
+use lockclock_sys::spool::{is_for_errors, is_spool, path_of};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Pid, getpid};
@@ -66,10 +66,14 @@ impl Leftovers {
     pub fn show_here(self) {
         for (stream, socket) in self.sockets {
             let place = if stream == Stream::Out { Stdio::from(io::stdout()) } else { io::stderr().into() };
-            if is_spool(socket.as_fd()) {
+            if is_spool(socket.as_fd()) || is_for_errors(socket.as_fd()) {
                 // `cat` would stop at its present end.
                 let mut sender = own_command(SEND_COMMAND);
-                sender.stdin(socket).stdout(Stdio::piped()).stderr(Stdio::null());
+                match stream {
+                    Stream::Out => sender.stdin(socket).stderr(Stdio::null()),
+                    Stream::Err => sender.stdin(Stdio::null()).stderr(socket),
+                };
+                sender.stdout(Stdio::piped());
                 leave(&mut sender).and_then(|it| it.stdout).into_iter().for_each(leave_to_show);
             } else {
                 leave(outlasting("cat").stdin(socket).stdout(place).stderr(Stdio::null()));
@@ -126,7 +130,7 @@ fn holds(process: Pid, spool: BorrowedFd) -> bool {
 /// Whether this is a spool, and another process may yet write to it.
 fn may_grow(file: BorrowedFd) -> bool {
     let others = || numbered(c"/proc").into_iter().filter_map(Pid::from_raw).filter(|&it| it != getpid());
-    is_spool(file) && (0..2).any(|_| others().any(|process| holds(process, file)))
+    (is_spool(file) || is_for_errors(file)) && (0..2).any(|_| others().any(|process| holds(process, file)))
 }
 
 /// Whether a descendant of this process waits in a call that reads a pipe.

@@ -1,6 +1,7 @@
 //! Node processes on this machine.
 
 use super::Nodes;
+use super::errors::Errors;
 use super::guard::Guard;
 use super::leftovers::{self, Leftovers};
 use super::output::{self, Gatherer, Stream, Style, Tags};
@@ -20,7 +21,6 @@ use lockclock_sys::descendants::{
 };
 use lockclock_sys::turnstile;
 use lockclock_sys::warden::ADJOURNS_VARIABLE;
-use rustix::fs::FileType;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::{SIGKILL, SIGTERM};
@@ -95,6 +95,7 @@ pub struct Local {
     /// Where a byte has all of each stream shown.
     bells: Arc<Mutex<Vec<(Stream, OwnedFd)>>>,
     spool: Option<Arc<Spool>>,
+    errors: Option<Arc<Errors>>,
     /// Then none of them may outlast this, since another incarnation is to have their files.
     restarts: bool,
     /// Then the warden watches the program's children, and there is none.
@@ -142,6 +143,7 @@ impl Local {
             gatherers,
             bells: Arc::default(),
             spool: None,
+            errors: None,
             restarts,
             guard: (!restarts).then(Guard::open).transpose()?,
             spares_children: false,
@@ -186,14 +188,17 @@ impl Local {
             None => self.gather(Stream::Out, style, tags)?,
         };
         // A pipe would tear the long writes of children, which a file keeps whole.
-        let is_file = rustix::fs::fstat(std::io::stderr())
-            .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
         let err = if style.merged {
             out.try_clone()?
-        } else if is_file && self.audience.is_own_streams() && !style.whole_lines && !style.tagged {
+        } else if !style.errors_are_file {
+            self.gather(Stream::Err, style, tags)?
+        } else if self.audience.is_own_streams() {
             std::io::stderr().as_fd().try_clone_to_owned()?
         } else {
-            self.gather(Stream::Err, style, tags)?
+            let audience = self.audience.clone();
+            let (errors, end) = Errors::start(move |bytes| audience.show(Stream::Err, bytes))?;
+            self.errors = Some(errors);
+            end
         };
         Ok([out, err])
     }
@@ -234,9 +239,10 @@ impl Local {
     /// Opens this machine's [`turnstile`]. `await_shown` is to wait until what the audience has been given has been shown, once
     /// that has heard of so many more flushes.
     pub fn open_turnstile(&self, await_shown: impl Fn(usize) + Send + 'static) -> std::io::Result<()> {
-        let (bells, spool) = (self.bells.clone(), self.spool.clone());
+        let (bells, spool, errors) = (self.bells.clone(), self.spool.clone(), self.errors.clone());
         let show_all = move || {
             spool.iter().for_each(|it| it.catch_up());
+            errors.iter().for_each(|it| _ = it.catch_up());
             await_shown(ring(&bells, |_| true));
         };
         self.guard.as_ref().map_or(Ok(()), |guard| turnstile::open(&guard.name, show_all))
@@ -270,14 +276,16 @@ impl Local {
         let since = Instant::now();
         loop {
             reap_orphans(|child| self.pids.contains(&child));
-            let is_held = |spool: &Arc<Spool>| leftovers::is_held(spool.as_fd(), &self.strangers);
-            if self.gatherers.iter().all(|(_, it)| it.thread.is_finished()) && !self.spool.iter().any(is_held)
+            let spools = [self.spool.as_ref().map(AsFd::as_fd), self.errors.as_ref().map(AsFd::as_fd)];
+            let is_held = |spool| leftovers::is_held(spool, &self.strangers);
+            if self.gatherers.iter().all(|(_, it)| it.thread.is_finished())
+                && !spools.into_iter().flatten().any(is_held)
             {
                 return Vec::new();
             } else if since.elapsed() > HANDING_OVER
                 && children().iter().any(|it| !self.strangers.contains(it))
             {
-                let spooled = self.close_spool().map(|rest| (Stream::Out, rest));
+                let spooled = self.close_spools();
                 return self
                     .gatherers
                     .drain(..)
@@ -289,11 +297,13 @@ impl Local {
         }
     }
 
-    fn close_spool(&mut self) -> Option<OwnedFd> {
+    fn close_spools(&mut self) -> Vec<(Stream, OwnedFd)> {
         let explain = |error| {
             crate::terminal::say(format_args!("the output of the program's children will be lost: {error}"))
         };
-        self.spool.take()?.close().map_err(explain).ok()
+        let output = self.spool.take().map(|it| (Stream::Out, it.close()));
+        let rests = output.into_iter().chain(self.errors.take().map(|it| (Stream::Err, it.close())));
+        rests.filter_map(|(stream, rest)| Some((stream, rest.map_err(explain).ok()?))).collect()
     }
 
     /// The nodes' children that have not ended: their workers, and the orphans that they have adopted.
@@ -416,7 +426,7 @@ impl Drop for Local {
             // Those that are left keep the output open.
             self.gatherers.clear();
         }
-        self.close_spool();
+        self.close_spools();
         for (_, gatherer) in self.gatherers.drain(..) {
             let _ = gatherer.thread.join();
         }

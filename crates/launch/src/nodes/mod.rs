@@ -1,6 +1,7 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
 pub mod console;
+mod errors;
 mod guard;
 pub mod layout;
 pub mod leftovers;
@@ -93,8 +94,14 @@ pub fn start(
 pub fn style(setting: &Setting) -> Style {
     let whole_lines = matches!(setting.job.mode, Mode::Ranks(2..));
     let file = if setting.checkpoints.is_some() { setting.ends.output_shape.clone() } else { Shape::own() };
+    let errors_are_file = if setting.checkpoints.is_some() {
+        setting.ends.errors_are_file
+    } else {
+        super::ends::errors_are_file()
+    };
     Style {
         file: file.filter(|_| !whole_lines && !setting.tags_output),
+        errors_are_file: errors_are_file && !whole_lines && !setting.tags_output,
         whole_lines,
         tagged: setting.tags_output,
         merged: false,

@@ -50,6 +50,8 @@ pub struct Style {
     pub is_piped: bool,
     /// Standard output is to stay a file, like this one.
     pub file: Option<Shape>,
+    /// So is standard error.
+    pub errors_are_file: bool,
 }
 
 /// Which worker each process is. A process that is none, such as a worker's child, has no tag.

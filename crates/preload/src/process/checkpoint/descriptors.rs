@@ -15,6 +15,7 @@ use crate::restart::aliases::{self, Numbers};
 use crate::restart::inherited::{self, compare, identity, open_files};
 use crate::restart::{inodes, untouched};
 use lockclock_sys::descriptor::FIRST_PRIVATE;
+use lockclock_sys::spool::is_for_errors;
 use lockclock_sys::warden::NODES_FILES;
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, Errno, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
@@ -171,6 +172,9 @@ impl Descriptors {
                         ),
                         _ => Source::Inherited(libc::STDOUT_FILENO, OFlags::empty()),
                     }
+                }
+                (FileType::RegularFile, Some((2, _))) if is_for_errors(borrow(number)) => {
+                    Source::Inherited(libc::STDERR_FILENO, OFlags::empty())
                 }
                 (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
                     Source::Inherited(original, fcntl_getfl(borrow(number)).unwrap_or(OFlags::empty()))
