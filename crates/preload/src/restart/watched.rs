@@ -42,10 +42,10 @@ impl Drop for Guard {
     }
 }
 
-/// Has the names that this process's children use looked up again, from the next child on.
-pub fn renew_names() {
-    if !effects::is_confined() {
-        RENEWS.set(true);
+/// Says whether the names that this process's children use are to be looked up again, from the next child on.
+pub fn renew_names(is_needed: bool) {
+    RENEWS.set(is_needed);
+    if is_needed {
         plan_for_command();
     }
 }
@@ -76,7 +76,7 @@ fn plan_if(is_guarded: bool) -> Option<&'static Plan> {
 }
 
 fn plan() -> Option<&'static Plan> {
-    plan_if(IS_GUARDED.get() || RENEWS.get() && !effects::is_confined())
+    plan_if(IS_GUARDED.get() || RENEWS.get())
 }
 
 fn set_plan(is_guarded: bool, wanted: Option<Plan>) {

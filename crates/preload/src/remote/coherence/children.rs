@@ -7,6 +7,7 @@ use super::messages::Want;
 use super::{HERE, names, post, privately, undisturbed};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::signature::Name;
+use crate::remote::handover::IS_FORBIDDEN;
 use crate::remote::try_ask;
 use crate::restart::watched;
 use lockclock_sys::{clock, holds};
@@ -65,9 +66,7 @@ pub fn renew_folders() {
         super::is_in_use(),
     );
     let (may_miss_names, has_changed_any) = try_ask(MAIN, tell, own).unwrap_or_default();
-    if may_miss_names {
-        privately(watched::renew_names);
-    }
+    privately(move || watched::renew_names(may_miss_names && !IS_FORBIDDEN.get()));
     if !has_changed_any {
         return;
     }

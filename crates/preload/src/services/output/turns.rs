@@ -4,15 +4,16 @@
 //! and what the child's has before the wait for it returns. Under `restart`, the wardens [see to that](crate::restart::files::gather_output).
 
 use crate::base::context::{MAIN, in_program};
+use crate::remote::handover::IS_FORBIDDEN;
 use crate::remote::try_ask;
 use crate::restart::watched::commands_door;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_sys::turnstile;
 
-/// False if this machine's output takes no connection.
+/// False if this machine's output takes no connection, or a filter may forbid this process a socket.
 fn pass((): ()) -> bool {
-    commands_door().is_some_and(turnstile::pass)
+    !IS_FORBIDDEN.get() && commands_door().is_some_and(turnstile::pass)
 }
 
 fn ask(worker: WorkerId) -> bool {
