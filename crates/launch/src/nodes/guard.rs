@@ -88,6 +88,9 @@ impl Guard {
     fn watch(&self, socket: UnixStream) {
         // It is a stranger, or has been killed.
         let Ok(mut arrival) = Arrival::read(socket.into()) else { return };
+        if needs_tracing(&arrival) {
+            return trace(arrival, |reason| self.state().stop(reason));
+        }
         let mut renewal = arrival.renewal.take();
         let ([parent, _], mut state) = (arrival.ticket, self.state());
         let Some(listener) = arrival.admit().map(Arc::new) else { return };
@@ -110,15 +113,35 @@ impl Guard {
                     listener.answer(&call, None)
                 }
                 Some(reason) => {
-                    let order = Order::Stop(Ending { status: Ending::FAILED, reason: Some(reason) });
-                    // If no node is left, the job is over already.
-                    let _is_heard =
-                        state.nodes.iter().filter(|node| control::send(*node, &order).is_ok()).count();
+                    state.stop(reason);
                     state.held.push((listener.clone(), call));
                 }
             }
         }
         self.state().listeners.retain(|it| !Arc::ptr_eq(it, &listener));
+    }
+}
+
+impl State {
+    fn stop(&self, reason: String) {
+        let order = Order::Stop(Ending { status: Ending::FAILED, reason: Some(reason) });
+        // If no node is left, the job is over already.
+        let _is_heard = self.nodes.iter().filter(|node| control::send(*node, &order).is_ok()).count();
+    }
+}
+
+/// Whether a child has a stand-in and no listener. Its parent keeps the stand-in until the child has taken it up.
+pub fn needs_tracing(arrival: &Arrival) -> bool {
+    arrival.listener.is_none() && [arrival.ticket[0], arrival.process].into_iter().any(stand_in::is_open_in)
+}
+
+/// Guards such a child until its family has ended. `stop` stops the job.
+pub fn trace(arrival: Arrival, stop: impl Fn(String)) {
+    let [parent, ..] = arrival.ticket;
+    if let Err(waiting) = arrival.trace(|call| objection(call, parent).map(&stop).is_none()) {
+        stop(stand_in::UNWATCHED.into());
+        // It would fail if it were let go of, and its parent might act on that before the job has stopped.
+        std::mem::forget(waiting);
     }
 }
 

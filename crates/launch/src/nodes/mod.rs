@@ -2,7 +2,7 @@
 
 pub mod console;
 mod errors;
-mod guard;
+pub mod guard;
 pub mod layout;
 pub mod leftovers;
 pub mod local;

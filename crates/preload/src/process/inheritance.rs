@@ -131,9 +131,9 @@ impl Inheritance {
             };
             // Every worker has what the job's command was given on its machine.
             let is_here = || fstat(borrow(number)).is_ok_and(|it| (it.st_dev, it.st_ino) == identity);
-            // A thread that may have no parcels may have no local sockets at all.
-            if matches!(bequest, Bequest::StandIn(_)) && can_be_locked && name.is_some() && !is_here() {
-                self.guard.get_or_insert_with(watched::Guard::raise);
+            if matches!(bequest, Bequest::StandIn(_)) && can_be_locked && !is_here() {
+                // A thread that may have no parcels may have no local sockets at all.
+                self.guard.get_or_insert_with(|| watched::Guard::raise(name.is_some()));
             }
             if let Some((.., numbers)) = self.copies.iter_mut().find(|it| it.0 == bequest && !is_here()) {
                 numbers.push(number);

@@ -29,7 +29,12 @@ static COMMANDS_DOOR: OnceLock<String> = OnceLock::new();
 pub struct Guard(());
 
 impl Guard {
-    pub fn raise() -> Self {
+    /// Stops the job if the child could not reach its watcher.
+    pub fn raise(may_have_sockets: bool) -> Self {
+        let is_admitted = |door: &str| door.starts_with(&stand_in::doors_prefix());
+        if !may_have_sockets || !commands_door().map_or(!effects::is_confined(), is_admitted) {
+            crate::base::stop(format_args!("cannot go on: {}", stand_in::UNWATCHED));
+        }
         plan_for_command();
         IS_GUARDED.set(true);
         Self(())

@@ -11,6 +11,7 @@
 
 pub mod names;
 pub mod renewal;
+mod tracer;
 
 use crate::descriptor::{FIRST_PRIVATE, peers_user, receive_file, send_file};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_ulong};
@@ -26,6 +27,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::time::Duration;
 
 const X86_64: u32 = 0xC000_003E;
+const I386: u32 = 0x4000_0003;
 /// The calls of the x32 interface have this bit in their numbers.
 const X32: u32 = 0x4000_0000;
 /// Linux 6.6 can run the listener on the core of the process that waits for it.
@@ -254,6 +256,8 @@ pub struct Call {
     pub thread: u32,
     /// None if it is not a 64-bit program's.
     pub number: Option<i64>,
+    /// Its number if it is a 32-bit program's.
+    pub narrow_number: Option<u32>,
     /// As they are in the registers.
     pub arguments: [u64; 6],
 }
@@ -295,9 +299,8 @@ impl Listener {
             self.control(libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut note as usize).ok()?;
             note
         };
-        let number = (note.data.arch == X86_64 && (note.data.nr as u32) < X32).then_some(note.data.nr.into());
-        let call = Call { id: note.id, thread: note.pid, number, arguments: note.data.args };
-        if number != Some(libc::SYS_rt_sigaction) {
+        let call = Call::new(note.id, note.pid, note.data.arch, note.data.nr as u32, note.data.args);
+        if call.number != Some(libc::SYS_rt_sigaction) {
             return Some(call);
         }
         self.ask_for_restarts(&call);
@@ -356,6 +359,11 @@ impl AsFd for Listener {
 }
 
 impl Call {
+    fn new(id: u64, thread: u32, architecture: u32, raw: u32, arguments: [u64; 6]) -> Self {
+        let number = (architecture == X86_64 && raw < X32).then_some(raw.into());
+        Self { id, thread, number, narrow_number: (architecture == I386).then_some(raw), arguments }
+    }
+
     /// Reads the caller's memory. It fails with `EFAULT` where the call itself will, and otherwise if that is closed to this process.
     pub fn read(&self, address: u64, bytes: &mut [u8]) -> Result<(), Errno> {
         let own = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: bytes.len() };

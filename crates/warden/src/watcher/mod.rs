@@ -19,7 +19,7 @@ use calls::Use;
 use former_id::FormerId;
 use given::Given;
 use lockclock_launch::nodes::leftovers::leave_to_answer;
-use lockclock_launch::nodes::privileges;
+use lockclock_launch::nodes::{guard, privileges};
 use lockclock_launch::threads;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
@@ -114,6 +114,12 @@ fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
     match arrival.listener {
         Some(_) => watcher.look_at_descriptors(child)?,
         None => watcher.note(child, Change::Irreversible(UNSEEN.into()))?,
+    }
+    if guard::needs_tracing(&arrival) {
+        guard::trace(arrival, |reason| {
+            let Over = term.stop(reason);
+        });
+        return Ok(());
     }
     let Some(listener) = arrival.admit() else { return Ok(()) };
     let family = Arc::new(Family { child, listener, held: Mutex::new(Some(Vec::new())) });
