@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// The length of a timestamp on the wire.
 pub const TIMESTAMP_BYTES: usize = size_of::<u64>();
-/// How much a blocking sender may have queued, as a socket's buffer would allow.
+/// How much a warden's connection may have queued, as a socket's buffer would allow.
 const SEND_BUFFER: Duration = Duration::from_millis(2);
 
 /// What the user has asked for.
@@ -114,17 +114,9 @@ impl Interface {
         }
     }
 
-    /// Like [`Self::send`], but sleeps while the interface is far behind.
-    pub fn send_blocking(&self, bytes: usize) -> u64 {
-        let timestamp = self.send(bytes, now());
-        sleep_until(timestamp.saturating_sub((self.speed.round_trip / 2 + SEND_BUFFER).as_nanos() as u64));
-        timestamp
-    }
-
-    /// Sleeps until a packet may be read.
-    pub fn receive_blocking(&self, bytes: usize, timestamp: u64) {
-        sleep_until(timestamp);
-        sleep_until(self.receive(bytes, timestamp));
+    /// When a sender may go on that has been given this timestamp. It waits while the interface is far behind.
+    pub fn room_at(&self, timestamp: u64) -> u64 {
+        timestamp.saturating_sub((self.speed.round_trip / 2 + SEND_BUFFER).as_nanos() as u64)
     }
 
     fn cost(&self, bytes: usize) -> Option<u64> {
@@ -136,10 +128,6 @@ impl Interface {
 pub fn now() -> u64 {
     let time = clock_gettime(ClockId::Monotonic);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
-}
-
-fn sleep_until(time: u64) {
-    std::thread::sleep(Duration::from_nanos(time.saturating_sub(now())));
 }
 
 #[cfg(test)]

@@ -68,6 +68,7 @@ use lockclock_launch::terminal::say;
 use lockclock_protocol::job::Ending;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use network::{Message, Network};
+use std::ops::ControlFlow;
 use std::sync::{Arc, mpsc};
 
 /// Runs a job that restarts.
@@ -101,12 +102,14 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
 pub fn overhear(mut setting: Setting, machine: u16) -> anyhow::Result<std::io::Result<mpsc::Receiver<bool>>> {
     setting.fix_port()?;
     let (sender, beats) = mpsc::channel();
-    let listening = Network::of(&setting, machine)?.listen(machine, move |messages| {
-        let mut answers = messages.filter_map(|message| match message {
-            Message::Beat(beat) => Some(beat.incarnation().is_some()),
-            _ => None,
-        });
-        while answers.next().is_some_and(|it| sender.send(it).is_ok()) {}
+    let listening = Network::of(&setting, machine)?.listen(move || {
+        let sender = sender.clone();
+        Box::new(move |message| match message {
+            Message::Beat(beat) if sender.send(beat.incarnation().is_some()).is_err() => {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        })
     });
     Ok(listening.map(|()| beats))
 }

@@ -3,6 +3,7 @@
 use super::boards::Boards;
 use super::files::Recorder;
 use super::lineage::Lineage;
+use super::network::NoteLink;
 use lockclock_launch::event::Event;
 use lockclock_launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
@@ -28,7 +29,7 @@ pub struct Run {
     pub failures: ChildFailures,
     /// Those that the checkpoint has which is being taken.
     pub saved_failures: ChildFailures,
-    pub links: BTreeMap<u16, Sender<Note>>,
+    pub links: BTreeMap<u16, NoteLink>,
     /// To the thread that writes the undo log to `--data`, with the member from which each note has come.
     pub scribe: Option<Sender<(Peer, Note)>>,
 }

@@ -7,7 +7,7 @@ mod showing;
 
 use super::files::stash;
 use super::folder::Folder;
-use super::network::{LastOffsets, Network};
+use super::network::{LastOffsets, Message, Network, Outgoing};
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use lockclock_launch::nodes::leftovers::Leftovers;
@@ -302,7 +302,7 @@ impl Term {
             let fail = move || term.fail(format!("a connection to {} broke", term.host(to)));
             self.warden.network.notes_to(to.machine, first, fail)
         });
-        let _ = link.send(note);
+        link.send(Outgoing::new(Message::Note(Box::new(note))));
     }
 
     /// Which `lockclock run` has started this machine's workers. Only the first part stays the same when the job is resumed.

@@ -76,7 +76,7 @@ pub fn start_sharing(warden: Arc<Warden>) {
     let (sharer, words) = mpsc::channel();
     SHARER.get_or_init(|| sharer);
     threads::spawn(move || {
-        let (mut sendings, mut links, me) = (Sendings::default(), Vec::new(), warden.me.machine);
+        let (mut sendings, me) = (Sendings::default(), warden.me.machine);
         loop {
             let word = words.recv_timeout(if sendings.is_idle() { Duration::MAX } else { REPEAT });
             let now = Time(0) + warden.now();
@@ -89,16 +89,11 @@ pub fn start_sharing(warden: Arc<Warden>) {
             }
             let all = warden.setting.job.machines;
             for (claim, name) in sendings.poll_claims(now) {
-                if links.is_empty() {
-                    links.extend((0..all).filter(|&it| it != me).map(|it| warden.network.beats_to(it)));
-                }
-                links.iter().for_each(|link| link.send(Message::Signalled(me, claim, name)));
+                let others = (0..all).filter(|&it| it != me);
+                others.for_each(|it| warden.network.send(it, Message::Signalled(me, claim, name)));
             }
             let members = warden.term().map_or(all.into(), |term| term.incarnation.members.len());
             sendings.poll_due(Slot(me), members, now).into_iter().for_each(add);
-            if sendings.is_idle() {
-                links.clear();
-            }
         }
     });
 }
@@ -195,7 +190,7 @@ pub fn read_boards(term: &Term) -> Result<(), Over> {
         // One that asks for an end may mean that this machine is shutting down, and is not to outlive it.
         if !signal.asks_for_end() && kept().iter().any(|it| it.only.is_some() && it.signal == signal) {
             let others = (0..term.warden.setting.job.machines).filter(|&it| it != term.me().machine);
-            others.for_each(|it| term.warden.network.beats_to(it).send(Message::SignalTaken(taken.clone())));
+            others.for_each(|it| term.warden.network.send(it, Message::SignalTaken(taken.clone())));
         }
     }
     complete(term.log(recorder.interval, records))
@@ -262,9 +257,8 @@ fn forget_saved(term: &Term) -> Result<usize, Over> {
     let is_spare = |&machine: &u16| term.incarnation.members.iter().all(|it| it.machine != machine);
     let mut kept = kept();
     for saved in kept.iter().filter(|it| is_saved(it) && it.only.is_none() && term.place() == 0) {
-        let links =
-            (0..term.warden.setting.job.machines).filter(is_spare).map(|it| term.warden.network.beats_to(it));
-        links.for_each(|link| link.send(Message::SignalSaved(saved.signal.number)));
+        let spares = (0..term.warden.setting.job.machines).filter(is_spare);
+        spares.for_each(|it| term.warden.network.send(it, Message::SignalSaved(saved.signal.number)));
     }
     kept.retain(|it| !is_saved(it));
     let is_undone = |it: &&mut Kept| it.follows.is_some_and(|it| it.incarnation < term.incarnation.number);

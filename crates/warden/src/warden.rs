@@ -4,7 +4,7 @@
 
 use super::folder::Folder;
 use super::label::Label;
-use super::network::{Message, Network};
+use super::network::{Hearer, Message, Network};
 use super::outage::{self, Outage, Step};
 use super::state::{Reporter, State, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
@@ -34,8 +34,9 @@ use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, Read};
+use std::ops::ControlFlow;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -173,8 +174,8 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let terminations =
         setting.data.as_ref().map(|_| SignalsInfo::<WithRawSiginfo>::new([SIGTERM])).transpose()?;
     let network = Network::of(&setting, machine)?;
-    let address = network.addresses[usize::from(machine)];
-    afford_connections(machine, network.addresses.len())?;
+    let address = network.own_address();
+    afford_connections(machine, setting.job.machines.into())?;
     std::sync::LazyLock::force(&super::files::STARTED);
     std::sync::LazyLock::force(&super::files::FIRST_DIRECTORY);
     let me =
@@ -184,7 +185,7 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     let warden = Arc::new(Warden::new(setting, me, network, streams, report, folder));
     let listen = || {
         let listener = warden.clone();
-        warden.network.listen(machine, move |messages| hear(&listener, messages))
+        warden.network.listen(move || hearer(listener.clone()))
     };
     while let Err(error) = listen() {
         if error.kind() != io::ErrorKind::AddrInUse || warden.now() > PORT_PATIENCE {
@@ -319,11 +320,11 @@ fn describe(state: &State) {
 }
 
 /// Takes what comes over one connection.
-fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
+fn hearer(warden: Arc<Warden>) -> Hearer {
     let mut sender: Option<(Peer, Term)> = None;
-    for message in messages {
+    Box::new(move |message| {
         match (message, &sender) {
-            (Message::Beat(beat), _) if is_too_late(warden, &beat) => return,
+            (Message::Beat(beat), _) if is_too_late(&warden, &beat) => return ControlFlow::Break(()),
             (Message::Beat(beat), _) => {
                 let (from, number) = (beat.from, Beat::incarnation(&beat));
                 warden.with(|state| state.logic.agreement.handle_beat(*beat, warden.now()));
@@ -335,15 +336,18 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
             (Message::Note(note), Some((from, term))) => {
                 _ = term.with(|state| term.take(state, *from, *note))
             }
-            (Message::Note(_), None) => return,
-            (Message::Standing(machine, theirs), _) if !is_in_step(warden, machine, theirs) => return,
+            (Message::Note(_), None) => return ControlFlow::Break(()),
+            (Message::Standing(machine, theirs), _) if !is_in_step(&warden, machine, theirs) => {
+                return ControlFlow::Break(());
+            }
             (Message::Standing(..), _) => {}
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
             (Message::Offsets(last), _) => warden.with(|state| state.last_offsets = Some(last)),
             (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
             (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
-    }
+        ControlFlow::Continue(())
+    })
 }
 
 /// Whether this command and that of `machine` may be of one job. The one that is behind gives up.
@@ -396,7 +400,6 @@ fn is_indispensable(agreement: &Agreement, unwritable: &BTreeSet<Peer>, now: Dur
 fn beat(warden: &Warden) {
     let (network, timeout) = (&warden.network, warden.network.timeout);
     let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
-    let links: BTreeMap<_, _> = others.map(|machine| (machine, network.beats_to(machine))).collect();
     let (mut outage, mut has_remarked) = (Outage::new(), false);
     let names = |machines: Vec<u16>| {
         let hosts = &warden.setting.cluster.hosts;
@@ -416,11 +419,11 @@ fn beat(warden: &Warden) {
             let is_unwritable =
                 state.logic.run.unwritable.contains(&warden.me) && agreement.ending().is_none();
             let is_silent = std::mem::replace(&mut was_unwritable, is_unwritable) && is_unwritable;
-            if let Some((first, last)) = links.get(&0).zip(last_offsets) {
-                first.send(Message::Offsets(last));
+            if let Some(last) = last_offsets.filter(|_| warden.me.machine != 0) {
+                network.send(0, Message::Offsets(last));
             }
-            links.iter().filter(|_| !is_silent).for_each(|(machine, link)| {
-                link.send(Message::Beat(Box::new(agreement.beat_for(*machine, now))))
+            others.clone().filter(|_| !is_silent).for_each(|machine| {
+                network.send(machine, Message::Beat(Box::new(agreement.beat_for(machine, now))))
             });
             // The others would take its silence for an outage.
             if let Some(why) = state
@@ -439,7 +442,8 @@ fn beat(warden: &Warden) {
                     names(awaited)
                 ));
             }
-            let is_refused = |machine| links.get(&machine).is_some_and(|link| link.is_refused());
+            let refusals = network.refusals();
+            let is_refused = |machine| refusals.contains(&machine);
             match outage.next_step(warden, agreement, is_refused) {
                 Step::Wait => {}
                 Step::Remark => say(format_args!(
@@ -472,10 +476,8 @@ fn beat(warden: &Warden) {
         warden.wait(gap, |state| {
             let agreement = &mut state.logic.agreement;
             let receivers = BTreeSet::from_iter(agreement.receivers());
-            for (machine, link) in
-                links.iter().filter(|(machine, _)| !is_silent && receivers.contains(machine))
-            {
-                link.send(Message::Beat(Box::new(agreement.beat_for(*machine, warden.now()))));
+            for machine in receivers.into_iter().filter(|_| !is_silent) {
+                network.send(machine, Message::Beat(Box::new(agreement.beat_for(machine, warden.now()))));
             }
             (agreement.news() != news).then_some(())
         });

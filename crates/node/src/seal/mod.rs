@@ -18,10 +18,11 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod window;
+mod wire;
 
 pub use key::{JobKey, fingerprint, random};
 pub use session::{OVERHEAD, Outlet};
-pub use stream::SealedStream;
+pub use stream::{Progress, SealedStream};
 
 use crate::version::Version;
 use lockclock_protocol::Slot;
