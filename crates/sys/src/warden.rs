@@ -325,6 +325,8 @@ pub enum Change {
     Spawn,
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
+    /// None, but it maps this file to read it, up to this offset.
+    Mapping(Name, u64),
 }
 
 impl Change {

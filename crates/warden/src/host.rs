@@ -475,6 +475,7 @@ impl Host for Machine {
                 let runs_here =
                     |worker| incarnation.likely_runner(worker, &heritage.manifest, job) == Some(me);
                 files::check_inputs(&heritage.undo, me, runs_here)?;
+                files::products::check(&heritage.undo, me, &incarnation.members)?;
                 if heritage.manifest.roster.is_none() {
                     files::given::check(&heritage.undo, me)?;
                 }
@@ -618,6 +619,7 @@ impl Host for Machine {
         complete(term.log(interval, in_doubt.collect()))?;
         let log = log.filter(|_| setting.variable(files::TRUST_VARIABLE).is_none());
         recorder.to_be_remade = log.as_ref().map(files::to_be_remade).unwrap_or_default();
+        recorder.drafts = log.as_ref().map(files::drafts::Drafts::of).unwrap_or_default();
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
         term.with(|state| {
             state.run.workers.past = past;

@@ -16,11 +16,8 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
     if !records.is_empty() && !std::mem::replace(&mut recorder.is_introduced, true) {
         records.insert(0, Record::Warden(silence::own_process(term.me())));
     }
-    if let Some(path) = &recorder.stale_input {
-        return Err(term.stop(format!(
-            "{} has changed since the program read it before going back, and no child has made it again",
-            path.display()
-        )));
+    if let Some(reason) = &recorder.objection {
+        return Err(term.stop(reason.clone()));
     }
     for path in recorder.stashes.take_new() {
         term.warden.note_stash(recorder.interval, path);
@@ -37,10 +34,13 @@ pub fn record(term: &Term, finds: impl FnOnce(&mut Recorder) -> Vec<Record>) -> 
 
 /// Logs the readings that are waiting, since someone may be about to hear of them by a way that the warden does not see.
 ///
-/// Not with `--data`, where that would be a sync on every machine for each file that is read (journal 2590).
+/// With `--data` they are logged [in advance](Record::Advance), which spares a sync on every machine for each file that is read.
 pub fn hasten_readings(term: &Term, recorder: &Mutex<Recorder>) -> Result<(), Over> {
-    if term.warden.folder.is_none() && recorder.lock().expect("a panic aborts").has_unsent_readings() {
-        record(term, Recorder::flush_readings)?;
+    if recorder.lock().expect("a panic aborts").has_unsent_readings() {
+        record(
+            term,
+            if term.warden.folder.is_some() { Recorder::advance_readings } else { Recorder::flush_readings },
+        )?;
     }
     Ok(())
 }

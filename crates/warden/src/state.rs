@@ -346,7 +346,9 @@ impl Term {
             notes.into_iter().try_for_each(|(from, note)| {
                 let _journal = term.lock_journal();
                 term.check(&term.warden.lock())?;
-                if let Note::Undo(_, interval, records) = &note {
+                if let Note::Undo(_, interval, records) = &note
+                    && !records.iter().all(|it| matches!(it, lockclock_protocol::restart::Record::Advance(_)))
+                {
                     term.write(|folder| folder.keep_records(*interval, records))
                         .map_err(|it| term.stop(it))?;
                 }

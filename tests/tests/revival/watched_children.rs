@@ -103,15 +103,76 @@ fn a_log_that_a_child_has_begun_by_appending_stays_where_it_is() {
     assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "own\nother\nown\n");
 }
 
+/// What a child does to wait at the gate `one`.
+const WAIT: &str = "echo at one >&2; until [ -e one ]; do sleep 0.02; done";
+
 #[test]
-fn what_another_program_has_added_to_a_childs_new_file_is_never_deleted() {
-    let tool = "run [ -e list ] || echo own > list; echo at one >&2; until [ -e one ]; do sleep 0.02; done";
-    let play = play("exec RUN", RERUN, &[tool]);
-    play.sandbox.shell("echo 'the other one' >> list").finish().success();
+fn what_another_program_has_added_to_a_running_childs_new_file_stays_in_it() {
+    let tools =
+        ["[ -e list ] || echo own > list", "(set -C; echo own > list)", "echo own > draft; mv draft list"];
+    for (options, tool) in tools.map(|it| ("", it)).into_iter().chain([("--data data", tools[0])]) {
+        let play = play("exec RUN", &format!("{RERUN} {options}"), &[&format!("run {tool}; {WAIT}")]);
+        let list = play.sandbox.path("list");
+        play.sandbox.shell("echo other >> list").finish().success();
+        play.kill_a_node();
+        let (finished, _sandbox) = (play.job.finish(), play.sandbox);
+        assert!(finished.failure().contains("list since a child made it"), "{tool}");
+        assert_eq!(fs::read_to_string(list).unwrap(), "own\nother\n");
+    }
+}
+
+#[test]
+fn nor_does_it_become_the_childs_when_that_adds_more() {
+    let tool = format!("run echo own > list; {WAIT}; echo more >> list");
+    let play = play("exec RUN", RERUN, &[&tool, "at two"]);
+    play.sandbox.shell("echo other >> list").finish().success();
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.assert_cannot_go_back("list after another program had");
+}
+
+#[test]
+fn a_childs_own_later_writes_are_not_taken_for_another_programs() {
+    let tools = [
+        "echo 1 > made; echo 2 >> made",
+        "exec 3> made; (echo 1 >&3); exec 4>&3 3>&-; : < steps; echo 2 >&4",
+        "({ echo 1; until [ -e parted ]; do sleep 0.02; done; echo 2; : > done; } &) > made; : > parted; until [ -e done ]; do sleep 0.02; done",
+        "seq 2 > made; touch -c -d tomorrow made; chmod 600 made",
+        "seq 2 > plain; gzip plain; gunzip < plain.gz > copy; mkdir -p a/b; cp -p copy a/b; mv a/b/copy made",
+    ];
+    for tool in tools {
+        let play =
+            play("exec RUN", RERUN, &[&format!("run [ -e made ] && exit 1; {tool}; {WAIT}"), "show made"]);
+        play.go_back();
+        assert_eq!(finish(play).0.success(), "1\n2\n", "{tool}");
+    }
+}
+
+/// Its second run finds a table that is newer than its source.
+#[test]
+fn an_older_file_that_a_child_has_half_renewed_is_not_used() {
+    let (half, whole) = (format!("echo half > table; {WAIT}; echo whole >> table"), "[ table -nt steps ] ||");
+    let scenes = [
+        (format!("run {whole} {{ {half}; }}"), "run echo used"),
+        (format!("run {whole} {{ rm table; {half}; }}"), "show table"),
+        (format!("run [ -s table ] || {{ echo half >> table; {WAIT}; }}"), "run echo used"),
+    ];
+    for (tool, usage) in scenes {
+        let play = play("touch -d @0 table; exec RUN", RERUN, &[&tool, usage]);
+        play.go_back();
+        let finished = finish(play).0;
+        assert_eq!(finished.stdout, "");
+        assert!(finished.failure().contains("table may be half written"), "{tool}");
+    }
+}
+
+#[test]
+fn but_one_that_it_writes_again_is() {
+    let tool = format!("run cp new table; echo more >> log; : >> lock; {WAIT}");
+    let script = "echo whole > new; touch -d @0 table log lock; exec RUN";
+    let play = play(script, RERUN, &["run test -e lock", &tool, "show table"]);
     play.go_back();
-    let (finished, sandbox) = finish(play);
-    assert!(finished.stderr.contains("have not written again"), "{}", finished.stderr);
-    assert_eq!(sandbox.shell("cat .lockclock-aside-*/*/saved").finish().success(), "own\nthe other one\n");
+    assert_eq!(finish(play).0.success(), "whole\n");
 }
 
 #[test]
@@ -214,10 +275,40 @@ fn a_childs_signal_reaches_the_program_by_the_id_that_it_has_lost() {
 
 #[test]
 fn any_other_use_of_that_id_stops_the_job() {
-    for command in ["run test -e /proc/$ID/status || :", "run ps -p $ID || :", "run taskset -p $ID || :"] {
+    for command in
+        ["run test -e /proc/$ID/status || :", "run ps -p $ID || :", "run taskset -p $ID || :", "run ls /proc"]
+    {
         let play = play("exec RUN", OFTEN, &["id", "at one", command]).go_back_to_a_checkpoint();
         assert!(finish(play).0.failure().contains("which the program was before it went back"), "{command}");
     }
+}
+
+#[test]
+fn a_child_may_still_read_the_rest_of_proc_and_list_it_if_trusted() {
+    for (script, command) in
+        [("exec RUN", "lscpu; ls /proc/self/"), ("LOCKCLOCK_TRUST_FILES=1 exec RUN", "ps -e")]
+    {
+        let steps = ["id", "at one", &format!("run ({command}) > /dev/null && echo right")];
+        play(script, OFTEN, &steps).go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
+fn a_child_is_shown_the_old_inode_of_a_file_that_has_come_back() {
+    let look = "run for it in $(stat -c %i task) $(stat -c %i - < task) $(ls -i task) $(find . -name task -printf %i); do echo $it; done";
+    let script = "echo 1 > task; stat -c %i task > inode; exec RUN";
+    let options = format!("{RERUN} --data data");
+    let sandbox = play(script, &options, &["at one", look, "remove task", "at two"]).adjourn();
+    let play = Play::resume(sandbox, &options, "");
+    // While this is open, its copy cannot get the same inode.
+    let _held = fs::File::open(play.sandbox.path("task")).unwrap();
+    play.open("one");
+    await_words(&play.job, "at two");
+    play.go_back();
+    play.open("two");
+    let (finished, sandbox) = finish(play);
+    let inode = fs::read_to_string(sandbox.path("inode")).unwrap();
+    assert_eq!(finished.success(), format!("{inode}{inode}{inode}task\n{inode}"));
 }
 
 #[test]

@@ -153,7 +153,7 @@ pub enum ChildsDeed {
     Replaces,
     /// It is about to open that for writing.
     Alters,
-    /// Every child that had done either has ended, and this is there. Or the program is about to remove just what they have left.
+    /// Every child that had done either has closed it or ended, and this is there. Or the program is about to remove just what they have left.
     Leaves(Trace),
     /// It has found the name free, and is about to put something there. That is no file to append to, which others may share.
     Makes(Seen),
@@ -451,6 +451,14 @@ pub enum Record {
     Forgetting(i32),
     /// With `--data`: these are to be among the next checkpoint's [marks](super::Premises::asked).
     Asked(Vec<u16>),
+    /// With `--data`: no member waits for its disk for this record, since it is logged again soon. The log takes the wrapping off.
+    Advance(Box<Record>),
+    /// This input is mapped beyond its end, so the program may load what it gains, unseen. That lasts for as long as it is an input.
+    Overhung(OsString),
+    /// A child is about to write to this file, which is as described at this time.
+    Drafting(OsString, Trace, SystemTime),
+    /// That child has ended.
+    Drafted(OsString),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -498,6 +506,7 @@ impl Record {
             | Self::Drawn(_) => None,
             Self::ManyReadings | Self::TooManyGuarded | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Forgetting(_) | Self::Asked(_) | Self::Awaited(_) | Self::MayBeKept(_) => None,
+            Self::Advance(_) | Self::Overhung(_) | Self::Drafting(..) | Self::Drafted(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::Outlived(..) => None,
@@ -576,7 +585,7 @@ impl UndoLog {
             if let Record::Withdrawn(attempt) = record {
                 self.withdraw(attempt);
             }
-            self.0.push((interval, record));
+            self.0.push((interval, if let Record::Advance(record) = record { *record } else { record }));
         }
     }
 
@@ -591,6 +600,7 @@ impl UndoLog {
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
         planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         let (mut spared, mut copies, mut draws) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let mut overhung = BTreeMap::new();
         for (interval, record) in
             self.0.extract_if(.., |(interval, it)| *interval < checkpoint && !it.lasts())
         {
@@ -599,9 +609,13 @@ impl UndoLog {
                 Record::Remade(place, _) => _ = spared.remove(&place),
                 Record::Copied(place, inode) => _ = copies.insert((place, inode), interval),
                 Record::Drawn(draw) => _ = draws.insert(draw, interval),
+                Record::Overhung(path) => _ = overhung.insert(path, interval),
                 _ => {}
             }
         }
+        let inputs = self.records().filter_map(|it| if let Record::Read(it) = it { Some(it) } else { None });
+        let overhung = Vec::from_iter(inputs.filter_map(|it| overhung.remove_entry(&it.target)));
+        self.0.splice(..0, overhung.into_iter().map(|(path, interval)| (interval, Record::Overhung(path))));
         self.0.splice(..0, draws.into_iter().map(|(draw, interval)| (interval, Record::Drawn(draw))));
         self.0.splice(..0, spared.into_iter().map(|(place, interval)| (interval, Record::Spared(place))));
         // A worker looks for these only when it next uses a mapped file.

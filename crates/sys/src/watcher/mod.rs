@@ -177,8 +177,14 @@ impl AsFd for Raw {
 
 impl Drop for Raw {
     fn drop(&mut self) {
+        let number = self.0.as_raw_fd();
+        // The filter may report a `close`, when nobody listens but by this very descriptor.
         // SAFETY: it is owned, and is not used again.
-        unsafe { rustix::io::close(self.0.as_raw_fd()) }
+        unsafe {
+            if call(libc::SYS_close_range, [number as usize, number as usize, 0]).is_err() {
+                rustix::io::close(number)
+            }
+        }
     }
 }
 
@@ -314,11 +320,9 @@ impl Listener {
         let is_read = call.read(action, words.as_flattened_mut()).is_ok();
         let [handler, flags] = words.map(usize::from_ne_bytes);
         if is_read && ![libc::SIG_DFL, libc::SIG_IGN].contains(&handler) && self.is_waiting(call) {
-            let (mut flags, iov_len) = (flags | libc::SA_RESTART as usize, size_of::<usize>());
-            let own = libc::iovec { iov_base: (&raw mut flags).cast(), iov_len };
-            let its = libc::iovec { iov_base: (action as usize + iov_len) as *mut _, iov_len };
-            // SAFETY: it only reads this process's memory. If it fails, the action stays as the program has made it.
-            unsafe { libc::process_vm_writev(call.thread as i32, &own, 1, &its, 1, 0) };
+            // If this fails, the action stays as the program has made it.
+            let flags = flags | libc::SA_RESTART as usize;
+            let _is_written = call.write(action + size_of::<usize>() as u64, &flags.to_ne_bytes());
         }
     }
 
@@ -376,7 +380,16 @@ impl Call {
         }
     }
 
-    /// The same for the path to which an argument points. One that is too long counts as a fault.
+    /// Writes to it.
+    pub fn write(&self, address: u64, bytes: &[u8]) -> Result<(), Errno> {
+        let own = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let its = libc::iovec { iov_base: address as *mut _, iov_len: bytes.len() };
+        // SAFETY: it only reads this process's memory.
+        let count = unsafe { libc::process_vm_writev(self.thread as i32, &own, 1, &its, 1, 0) };
+        if count == bytes.len() as isize { Ok(()) } else { Err(Errno::FAULT) }
+    }
+
+    /// Reads the path to which an argument points. One that is too long counts as a fault.
     pub fn path(&self, index: usize) -> Result<OsString, Errno> {
         let mut text = Vec::new();
         while text.len() < libc::PATH_MAX as usize {

@@ -21,6 +21,8 @@ pub enum Use {
     Moves,
     /// And that loses what it had.
     Receives,
+    /// It sets the times.
+    Touches,
     /// As `stat` does.
     Looks,
 }
@@ -31,7 +33,7 @@ const PLAIN: Spot = (0, false);
 const AT: Spot = (1, true);
 
 /// The flags of an `open` are filled in from its arguments.
-const NAMES: [(i64, Spot, Use); 34] = [
+const NAMES: [(i64, Spot, Use); 38] = [
     (SYS_open, PLAIN, Use::Opens(0)),
     (SYS_openat, AT, Use::Opens(0)),
     (SYS_openat2, AT, Use::Opens(0)),
@@ -57,6 +59,10 @@ const NAMES: [(i64, Spot, Use); 34] = [
     (SYS_renameat, (3, true), Use::Receives),
     (SYS_renameat2, AT, Use::Moves),
     (SYS_renameat2, (3, true), Use::Receives),
+    (SYS_utime, PLAIN, Use::Touches),
+    (SYS_utimes, PLAIN, Use::Touches),
+    (SYS_futimesat, AT, Use::Touches),
+    (SYS_utimensat, AT, Use::Touches),
     (SYS_readlink, PLAIN, Use::Looks),
     (SYS_readlinkat, AT, Use::Looks),
     (SYS_access, PLAIN, Use::Looks),

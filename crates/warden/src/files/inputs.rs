@@ -79,7 +79,7 @@ pub fn to_be_remade(log: &UndoLog) -> BTreeMap<PathBuf, Version> {
 /// How far each file has been hashed. One that grows has many readings.
 type Starts = BTreeMap<PathBuf, Start>;
 
-/// A file that `is_followed` has been read again since it has grown. One that is not `is_here` was read from other disks.
+/// A file that `is_followed` has been read again since it has grown, and never without a hash of its gain. One that is not `is_here` was read from other disks.
 fn judge(
     own: &Own,
     reading: &Reading,
@@ -155,6 +155,9 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
     let last = BTreeMap::from_iter(readings.iter().map(|it| (&it.place, &it.version)));
     let key = |it: &Reading| (it.target.clone(), it.version.length, it.version.modified, it.version.samples);
     let wholes = BTreeMap::from_iter(readings.iter().filter_map(|it| Some((key(it), it.version.whole?))));
+    let overhung = BTreeSet::from_iter(
+        log.records().filter_map(|it| if let Record::Overhung(path) = it { Some(path) } else { None }),
+    );
     let (mut judged, mut starts) = (BTreeSet::new(), Starts::new());
     for reading in readings {
         let Reading { place, target, version, reader, .. } = reading;
@@ -167,9 +170,8 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
             continue;
         }
         let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };
-        let Err(fault) = judge(&own, &reading, is_here, !last[place].is_like(version), &mut starts) else {
-            continue;
-        };
+        let is_followed = !last[place].is_like(version) && !overhung.contains(target);
+        let Err(fault) = judge(&own, &reading, is_here, is_followed, &mut starts) else { continue };
         let what = match fault {
             // Going back gives the old mode to a folder on the way that the program has closed.
             Fault::Unreadable(_) if [place.path(), target.as_ref()].iter().any(|it| it.ancestors().any(|it| own.has_logged(it))) => continue,

@@ -9,6 +9,7 @@ pub mod caches;
 mod checks;
 mod children;
 pub mod claims;
+pub mod drafts;
 mod durable;
 pub mod fences;
 mod foreign;

@@ -27,7 +27,7 @@ pub fn obstacle(pid: u32, change: &Change) -> Option<&'static str> {
 fn obstacle_now(pid: u32, change: &Change) -> Option<&'static str> {
     let is_hidden = match change {
         Change::Look(_) | Change::Read(_) | Change::Follow(_) | Change::Lock(..) => return None,
-        Change::Spawn | Change::Irreversible(_) => return None,
+        Change::Spawn | Change::Mapping(..) | Change::Irreversible(_) => return None,
         Change::InheritedOffset(..) => false,
         Change::Bytes(file, _) | Change::Append(file, _) => is_nameless(pid, *file),
         Change::Creation(name) | Change::Directory(name) | Change::Mode(name) | Change::Removal(name) => {
@@ -51,6 +51,12 @@ fn is_closed(pid: u32) -> bool {
 
 pub fn lives(pid: u32) -> bool {
     fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|all| all.flatten().any(|it| has_memory(&it.path())))
+}
+
+/// The process that a thread belongs to.
+pub fn process_of(thread: u32) -> Option<u32> {
+    let status = fs::read(format!("/proc/{thread}/status")).ok()?;
+    String::from_utf8_lossy(&status).lines().find_map(|it| it.strip_prefix("Tgid:"))?.trim().parse().ok()
 }
 
 /// Takes a thread's folder in `/proc`.

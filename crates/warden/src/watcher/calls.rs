@@ -35,6 +35,9 @@ const DESCRIPTORS: [(i64, usize); 25] = [
     (SYS_fcntl, 0),
 ];
 
+/// The calls that close a descriptor, each with the index of that argument.
+const CLOSINGS: [(i64, usize); 3] = [(SYS_close, 0), (SYS_dup2, 1), (SYS_dup3, 1)];
+
 /// After these a child may use files unseen, or find others than its warden does under the same names.
 const BLINDING: [i64; 7] = [
     SYS_io_uring_setup,
@@ -48,7 +51,8 @@ const BLINDING: [i64; 7] = [
 
 /// The calls that tell what a child does to files, if the job's command was `given` these descriptors.
 pub fn rules_for_files(given: &[RawFd]) -> impl Iterator<Item = Rule> {
-    rules_for(|it| it != Use::Looks).chain(BLINDING.map(Rule::Always)).chain(rules_for_descriptors(given))
+    let others = BLINDING.into_iter().chain(CLOSINGS.map(|it| it.0)).map(Rule::Always);
+    rules_for(|it| it != Use::Looks).chain(others).chain(rules_for_descriptors(given))
 }
 
 /// The calls that use one of these.
@@ -64,6 +68,12 @@ pub fn rules_for_looks() -> impl Iterator<Item = Rule> {
 /// Whether the warden can no longer tell what the caller does to files.
 pub fn is_blinding(call: &Call) -> bool {
     call.number.is_none_or(|it| BLINDING.contains(&it))
+}
+
+/// The descriptor that it closes.
+pub fn closed_by(call: &Call) -> Option<RawFd> {
+    let is_idle = call.number != Some(SYS_close) && call.arguments[0] == call.arguments[1];
+    CLOSINGS.iter().find(|it| Some(it.0) == call.number && !is_idle).map(|it| call.arguments[it.1] as RawFd)
 }
 
 /// Whether it leaves the offsets of its [`descriptors`] alone.

@@ -1,6 +1,7 @@
 //! The process id that the program had asked for before it went back, and that only its own calls can still use.
 //!
-//! It may have told a child of that. The child's signal to it is passed on, and any other use stops the job.
+//! It may have told a child of that. The child's signal to it is passed on, and any other use stops the job. So does a list of all
+//! processes, since nothing shows whether the id will be looked for in that.
 
 use super::calls;
 use libc::*;
@@ -39,13 +40,16 @@ pub struct FormerId(pub u32);
 /// What a call does with it.
 pub enum Use {
     Signals(c_int),
+    /// It would not find the id among all others.
+    Lists,
     Other,
 }
 
 impl FormerId {
     pub fn rules(self) -> impl Iterator<Item = Rule> {
         let places = SIGNALS.map(|it| (it.0, 0)).into_iter().chain(OTHERS);
-        places.map(move |(call, index)| Rule::When(call, index, self.0)).chain(calls::rules_for_looks())
+        let uses = places.map(move |(call, index)| Rule::When(call, index, self.0));
+        uses.chain(calls::rules_for_looks()).chain([Rule::Always(SYS_getdents64)])
     }
 
     /// None either if the kernel has dealt it again to a descendant of that `parent`, which the caller then means.
@@ -53,27 +57,23 @@ impl FormerId {
         let has_it =
             |number, index: usize| call.number == Some(number) && call.arguments[index] as u32 == self.0;
         let signal = SIGNALS.iter().find(|it| has_it(it.0, 0)).map(|it| call.arguments[it.1] as c_int);
-        let is_other = OTHERS.iter().any(|it| has_it(it.0, it.1))
-            || names.iter().any(|it| self.is_sought(call, it, parent));
-        let found = signal.map(Use::Signals).or(is_other.then_some(Use::Other))?;
+        let is_other =
+            OTHERS.iter().any(|it| has_it(it.0, it.1)) || names.iter().any(|it| self.is_sought(&it.0));
+        let found = signal.map(Use::Signals).or(is_other.then_some(Use::Other));
+        let found = found.or_else(|| lists_processes(call).then_some(Use::Lists))?;
         (!line_of(self.0 as c_int).skip(1).any(|it| it as u32 == parent)).then_some(found)
     }
 
-    /// Whether a name is in its entry of `/proc`. `ps -p` lists all entries in place of that, but it or its shell has the id among its arguments.
-    fn is_sought(self, call: &Call, (name, how): &(Name, calls::Use), parent: u32) -> bool {
-        let Ok(rest) = Path::new(&name.path).strip_prefix("/proc") else { return false };
-        let id = self.0.to_string();
-        let is_argument =
-            |words: Vec<u8>| words.split(|it| !it.is_ascii_digit()).any(|it| it == id.as_bytes());
-        match rest.iter().next() {
-            Some(entry) => entry == &*id,
-            None => {
-                let line = line_of(call.thread as c_int).take_while(|&it| it as u32 != parent);
-                let mut commands = line.flat_map(|it| std::fs::read(format!("/proc/{it}/cmdline")));
-                matches!(how, calls::Use::Opens(_)) && commands.any(is_argument)
-            }
-        }
+    /// Whether a name is in its entry of `/proc`.
+    fn is_sought(self, name: &Name) -> bool {
+        Path::new(&name.path).starts_with(format!("/proc/{}", self.0))
     }
+}
+
+/// Whether a call lists all processes, as `ps` does even for one.
+fn lists_processes(call: &Call) -> bool {
+    let folder = || std::fs::read_link(format!("/proc/{}/fd/{}", call.thread, call.arguments[0] as c_int));
+    call.number == Some(SYS_getdents64) && folder().is_ok_and(|it| it == Path::new("/proc"))
 }
 
 /// Sends a signal to a `process`, which is told that it comes from that `sender`.

@@ -1,4 +1,4 @@
-//! The watching of the program's children, under `--rerun-children`, once the program has lost its process id, and if one has a
+//! The watching of the program's children, under `--rerun-children`, once the program has lost its process id or a file its inode, and if one has a
 //! [`stand_in`] for a file, or inherits one whose offset is [`Parted`].
 //!
 //! Why it is safe. A child hands its warden a [`Listener`] before it runs anything of the program's, and all its descendants have
@@ -8,12 +8,14 @@
 mod calls;
 mod former_id;
 mod given;
+mod openings;
+mod renumbering;
 
-use super::files::{Recorder, resolve, sight};
+use super::files::{Recorder, TRUST_VARIABLE, inodes, products, resolve, sight};
 use super::logging::{hasten_readings, record};
 use super::network::ACCEPT_GAP;
 use super::run::{Family, Parted};
-use super::state::{Term, Warden};
+use super::state::{State, Term, Warden};
 use super::{extended, offsets};
 use calls::Use;
 use former_id::FormerId;
@@ -24,17 +26,21 @@ use lockclock_launch::threads;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{ChildsDeed, Driver, Over, Record, Seen};
+use lockclock_sys::ancestry::line_of;
 use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::stand_in;
 use lockclock_sys::warden::{Change, Name};
 use lockclock_sys::watcher::renewal::Renewal;
 use lockclock_sys::watcher::{Arrival, Call, Listener, News, Plan};
+use openings::Openings;
+use renumbering::Renumbering;
 use rustix::io::Errno;
+use std::cell::RefCell;
 use std::io;
 use std::os::fd::{AsFd, RawFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 const UNSEEN: &str = "ran a child that could not be watched";
@@ -46,14 +52,25 @@ struct Watcher<'a> {
     /// The child's parent, and that one's process.
     worker: WorkerId,
     parent: u32,
+    /// The process of its node.
+    node: Option<u32>,
     child: u32,
     former_id: Option<FormerId>,
     given: Vec<Given>,
     parted: Vec<Parted>,
+    openings: RefCell<Openings>,
+    renumbering: Renumbering,
 }
 
 fn reruns_children(term: &Term) -> bool {
     term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children)
+}
+
+fn renumbering(term: &Term) -> Result<Renumbering, Over> {
+    let all = term.with(|state| {
+        Vec::from_iter(state.logic.heritage.iter().flat_map(|it| it.undo.renumberings()).cloned())
+    })?;
+    Ok(Renumbering(inodes::shown(&all)))
 }
 
 /// The process of a threads program's `main`, if that runs here.
@@ -77,6 +94,13 @@ pub fn plans(
     if reruns_children(term) {
         let others = given::all().into_iter().map(|it| it.number).filter(|it| !parted.contains(it));
         rules.extend(calls::rules_for_files(&Vec::from_iter(others)));
+        let recorder = term.with(|state| state.run.workers.recorder.clone())?;
+        if !recorder.lock().expect("a panic aborts").drafts.is_empty() {
+            rules.extend(calls::rules_for_looks());
+        }
+    }
+    if !renumbering(term)?.0.is_empty() {
+        rules.extend(renumbering::rules());
     }
     rules.extend(calls::rules_for_descriptors(parted));
     let door = term.with(|state| state.run.workers.childrens_door.clone())?;
@@ -110,7 +134,21 @@ fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
     // Its parent may have ended the program meanwhile.
     let worker = worker.unwrap_or(WorkerId(0));
     let parted = term.with(|state| state.run.workers.parted.get(&parent).cloned().unwrap_or_default())?;
-    let watcher = Watcher { term, recorder, worker, parent, child, former_id, given, parted };
+    let (openings, renumbering) = (RefCell::default(), renumbering(term)?);
+    let node = line_of(parent as i32).nth(1).map(|it| it as u32);
+    let watcher = Watcher {
+        term,
+        recorder,
+        worker,
+        parent,
+        node,
+        child,
+        former_id,
+        given,
+        parted,
+        openings,
+        renumbering,
+    };
     match arrival.listener {
         Some(_) => watcher.look_at_descriptors(child)?,
         None => watcher.note(child, Change::Irreversible(UNSEEN.into()))?,
@@ -161,8 +199,9 @@ impl Watcher<'_> {
                 News::End => return,
                 // It has paused, so the log gets its last readings. None are needed once the incarnation is over.
                 News::Nothing => {
-                    let (Ok(_) | Err(Over)) = record(self.term, Recorder::flush_readings);
-                    is_settled = true;
+                    let (Ok(_) | Err(Over)) =
+                        self.note_closings(None).and_then(|()| record(self.term, Recorder::flush_readings));
+                    is_settled = self.openings.borrow().is_empty();
                 }
                 News::Call => {
                     let mut held = family.held.lock().expect("a panic aborts");
@@ -185,9 +224,11 @@ impl Watcher<'_> {
         if stand_in::is_locked_by(call) {
             return Err(self.term.stop(stand_in::REFUSAL.into()));
         }
+        self.note_closings(Some(call))?;
         let names = match calls::names(call) {
             Ok(names) if !calls::is_blinding(call) => names,
-            Err(Errno::FAULT) => return Ok(None),
+            // A `stat` of a descriptor needs no path.
+            Err(Errno::FAULT) => return Ok(self.renumbering.answer(call).map(Ok)),
             _ if !listener.is_waiting(call) => return Ok(None),
             _ => return self.note(call.thread, Change::Irreversible(UNSEEN.into())).map(|()| None),
         };
@@ -196,6 +237,14 @@ impl Watcher<'_> {
             Some((_, former_id::Use::Signals(signal))) => {
                 let process = mains_process(self.term)?.unwrap_or(self.parent);
                 return Ok(Some(former_id::pass_on(signal, call.thread, process)));
+            }
+            Some((_, former_id::Use::Lists))
+                if self.term.warden.setting.variable(TRUST_VARIABLE).is_some() => {}
+            Some((id, former_id::Use::Lists)) => {
+                return Err(self.term.stop(format!(
+                    "a child lists all processes, and would miss process {id}, which the program was before it went back; have the child \
+                     read /proc/$PPID, or set {TRUST_VARIABLE}=1 if nobody looks for that id"
+                )));
             }
             Some((id, former_id::Use::Other)) => {
                 return Err(self.term.stop(format!(
@@ -213,7 +262,41 @@ impl Watcher<'_> {
             calls::descriptors(call).try_for_each(|number| self.note_use(call.thread, number))?;
             self.note_names(call.thread, &names)?;
         }
-        Ok(None)
+        Ok(self.renumbering.answer(call).map(Ok))
+    }
+
+    /// Logs how the family has left the files that it has closed, or is about to by this `call`.
+    fn note_closings(&self, call: Option<&Call>) -> Result<(), Over> {
+        // A node adopts them.
+        let orphans = || {
+            let mut all = Vec::from_iter(self.node.into_iter().flat_map(openings::children));
+            self.term.warden.with(|state| all.retain(|it| !state.run.nodes.workers.contains_key(it)));
+            all
+        };
+        let (thread, closing) = (call.map(|it| it.thread), call.and_then(calls::closed_by));
+        let closed = self.openings.borrow_mut().take_closed(thread, closing, orphans);
+        if closed.is_empty() {
+            return Ok(());
+        }
+        closed.iter().for_each(|path| self.recorder().note_closing(self.child, path));
+        hasten_readings(self.term, &self.recorder)
+    }
+
+    fn recorder(&self) -> MutexGuard<'_, Recorder> {
+        self.recorder.lock().expect("a panic aborts")
+    }
+
+    /// For a call that keeps the bytes of this file. Another program's would pass for the child's from then on.
+    fn before_keeping(&self, thread: u32, path: &Path) -> Result<(), Over> {
+        let is_shared = |state: &mut State| {
+            state.logic.heritage.iter().any(|it| products::has_others_change(&it.undo, path))
+        };
+        let has_changed = self.recorder().has_changed_since_closing(path);
+        if has_changed && self.term.with(is_shared)? {
+            let what = format!("ran a child that changed {} after another program had", path.display());
+            self.note(thread, Change::Irreversible(what))?;
+        }
+        Ok(())
     }
 
     fn before_running(&self, thread: u32, name: &Name) -> Result<(), Over> {
@@ -264,7 +347,15 @@ impl Watcher<'_> {
         let mut changes = Vec::new();
         for (name, how) in names {
             let flags = match *how {
-                Use::Looks => continue,
+                Use::Looks => {
+                    self.note_look(thread, name);
+                    continue;
+                }
+                Use::Touches => {
+                    let path = resolve(thread, name).filter(|it| self.recorder().is_at_stake(it));
+                    changes.extend(path.map(|it| (ChildsDeed::Alters, it)));
+                    continue;
+                }
                 Use::Runs => libc::O_RDONLY,
                 Use::Opens(flags) => flags,
                 Use::Makes => libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL,
@@ -276,8 +367,11 @@ impl Watcher<'_> {
             {
                 self.note_use(thread, number)?;
             }
+            if flags & (libc::O_PATH | libc::O_EXCL) != 0 {
+                self.note_look(thread, name);
+            }
             if flags & libc::O_PATH != 0 {
-                self.recorder.lock().expect("a panic aborts").note_childs_links(thread, name);
+                self.recorder().note_childs_links(thread, name);
                 continue;
             } else if flags & libc::O_ACCMODE != libc::O_WRONLY && flags & (libc::O_TRUNC | libc::O_EXCL) == 0
             {
@@ -309,16 +403,35 @@ impl Watcher<'_> {
         if changes.is_empty() {
             return Ok(());
         }
+        let is_move = matches!(names, [(_, Use::Moves), _]);
+        for (_, path) in changes.iter().filter(|it| is_move || it.0 == ChildsDeed::Alters) {
+            self.before_keeping(thread, path)?;
+        }
+        let paths = Vec::from_iter(changes.iter().map(|it| it.1.clone()));
         self.log(|recorder| {
+            if let [(_, Use::Opens(_))] = names {
+                recorder.note_childs_writing(self.child, &paths[0]);
+            }
             recorder.prepare_childs_changes(self.child, thread, names.iter().map(|it| &it.0), changes)
-        })
+        })?;
+        for path in paths.into_iter().filter(|it| self.recorder().is_at_stake(it)) {
+            self.openings.borrow_mut().note_call(thread, path);
+        }
+        Ok(())
+    }
+
+    fn note_look(&self, thread: u32, name: &Name) {
+        let mut recorder = self.recorder();
+        if let Some(path) = (!recorder.drafts.is_empty()).then(|| resolve(thread, name)).flatten() {
+            recorder.drafts.note_look(self.child, path);
+        }
     }
 
     /// Most need nothing of the warden's other threads, and do not wake them.
     fn note_read(&self, thread: u32, name: &Name) -> Result<(), Over> {
-        let mut recorder = self.recorder.lock().expect("a panic aborts");
+        let mut recorder = self.recorder();
         recorder.note_childs_read(self.worker, thread, name);
-        let is_due = recorder.is_due() || recorder.stale_input.is_some();
+        let is_due = recorder.is_due() || recorder.objection.is_some();
         drop(recorder);
         if is_due {
             record(self.term, Recorder::take_records)?;

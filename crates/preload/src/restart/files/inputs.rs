@@ -1,5 +1,6 @@
 //! Inputs that grow while they are open. The warden knows only the bytes that a file had when it was opened, so it hears again after a
-//! read that may have got others. It hashes those before the program can use them.
+//! read that may have got others. It hashes those before the program can use them. A load from a mapping is no call, so it also hears
+//! how far each mapping reaches.
 //!
 //! The record of a reading waits in the warden, which is told before another worker can hear of that reading. That one could tell the
 //! user, who may then edit the file.
@@ -13,7 +14,9 @@ use lockclock::runtime;
 use lockclock_sys::warden::{Change, FromWorker, Name};
 use rustix::fs::{AtFlags, CWD, FileType, Stat, fstat, statat};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStringExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -117,8 +120,35 @@ pub(super) fn after(call: SystemCall, result: usize) {
 
 /// To be told of each of the program's calls.
 pub(super) fn before_call(call: SystemCall) {
-    if call.number == libc::SYS_mmap && call.arguments[3] as libc::c_int & libc::MAP_ANONYMOUS == 0 {
-        follow(call.arguments[4] as RawFd);
+    let [start, length, third, flags, file, offset] = call.arguments;
+    match call.number {
+        libc::SYS_mmap if flags as libc::c_int & libc::MAP_ANONYMOUS == 0 => {
+            let end = (offset as u64).saturating_add(length as u64);
+            let is_news = |(status, has_changed): (Stat, bool)| has_changed || end > status.st_size as u64;
+            if look_at(file as RawFd).is_some_and(is_news) {
+                before_mapping(|| Some((format!("/proc/self/fd/{file}").into(), end)));
+            }
+        }
+        // Only a file's mapping has such a link, which does not tell its offset.
+        libc::SYS_mremap if third > length => before_mapping(|| {
+            let end = start.checked_add(length)?.checked_next_multiple_of(lockclock_memory::PAGE_SIZE)?;
+            let path = rustix::fs::readlink(format!("/proc/self/map_files/{start:x}-{end:x}"), Vec::new());
+            Some((OsString::from_vec(path.ok()?.into_bytes()), u64::MAX))
+        }),
+        _ => {}
+    }
+}
+
+/// To be called before the program maps a file to read it. `describe` gives its name, and the offset at which the mapping ends.
+pub fn before_mapping(describe: impl FnOnce() -> Option<(OsString, u64)>) {
+    let tell = || {
+        let (path, end) = describe()?;
+        let name = Name { directory: libc::AT_FDCWD, path, follows: true };
+        tell_warden(&FromWorker::Change(Change::Mapping(name, end)));
+        Some(())
+    };
+    if is_active() && !is_child() && runtime::privately(tell).is_some() {
+        after_telling();
     }
 }
 

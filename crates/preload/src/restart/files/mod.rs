@@ -16,7 +16,7 @@ mod sleeps;
 mod stakes;
 mod writes;
 
-pub use inputs::before_publishing;
+pub use inputs::{before_mapping, before_publishing};
 pub use line::{copies, forget_socket, hold_lease, socket};
 pub use own_output::gather_output;
 pub use sleeps::outlast_pauses;

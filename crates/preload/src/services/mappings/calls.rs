@@ -16,7 +16,8 @@ use crate::base::{image, layout, stop};
 use crate::heap;
 use crate::remote::descriptors;
 use crate::remote::identity::status;
-use crate::remote::opened::Opened;
+use crate::remote::opened::{Opened, Trail};
+use crate::restart::files::before_mapping;
 use libc::{c_int, c_void, off_t};
 use lockclock::interpose::{fail, upkeep};
 use lockclock::runtime;
@@ -24,7 +25,9 @@ use lockclock_memory::PAGE_SIZE;
 use lockclock_sys::channel::LINE_VARIABLE;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
+use std::ffi::OsString;
 use std::ops::Range;
+use std::os::unix::ffi::OsStringExt;
 
 const DEV_ZERO: libc::dev_t = libc::makedev(1, 5);
 
@@ -84,6 +87,9 @@ fn request_for(
     may_store: bool,
 ) -> Result<Request, Errno> {
     let (offset, mode) = (offset as u64, file.facts()?.access());
+    if !(is_shared && may_store) {
+        before_mapping(|| Some((name_of(file.trail().ok()?), offset.saturating_add(length as u64))));
+    }
     let length = length.checked_next_multiple_of(PAGE_SIZE).ok_or(Errno::NOMEM)?;
     let offsets = offset
         ..offset.checked_add(length as u64).filter(|&end| end <= i64::MAX as u64).ok_or(Errno::OVERFLOW)?;
@@ -95,6 +101,10 @@ fn request_for(
         earlier.write_back(offsets.clone());
     }
     Ok(Request { file, offsets, is_shared, may_store })
+}
+
+fn name_of(trail: Trail) -> OsString {
+    OsString::from_vec(trail.path.into_bytes())
 }
 
 /// Maps something whose stores reach no file over a part of an earlier mapping, or of a block of the heap.
@@ -185,10 +195,15 @@ unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Re
         return Ok(start.addr());
     } else if layout::is_windows(start.addr()) {
         copies::adopt();
+        before_mapping(|| {
+            let listed = windows::around(start.addr()).filter(|it| !it.is_writable)?;
+            let end = |window: &mut Window| window.offset_of(start.addr()).saturating_add(new as u64);
+            Some(Window::of(&listed).locked(|window| (name_of(window.trail.get()), end(window))))
+        });
         return match files::extend(&before, after.end) {
             Some(outcome) => outcome.map(|()| start.addr()),
             None if flags == 0 => Err(Errno::NOMEM),
-            None => Ok(map_anew(before, after.len())),
+            None => Ok(map_anew(before, new)),
         };
     } else if files::placed_within(&before).iter().any(|it| it.is_private) {
         refuse_resizing();

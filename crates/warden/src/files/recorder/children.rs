@@ -9,14 +9,19 @@ use lockclock_sys::warden::{Change, Name, is_installed, is_systems};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 /// What this machine's children have changed in one interval.
 #[derive(Default)]
 pub(super) struct Work {
-    /// The names that running children have changed, each with their process ids and what the log has of them.
+    /// The names that running children may still be changing, each with their process ids and what the log has of them.
     unfinished: BTreeMap<PathBuf, BTreeSet<(u32, bool)>>,
     /// Those that they have replaced, each as they have left it, once they have.
     products: BTreeMap<PathBuf, Option<Trace>>,
+    /// The names whose bytes going back would set aside.
+    at_stake: BTreeSet<PathBuf>,
+    /// The files that running children have opened for writing, each with their process ids.
+    drafters: BTreeMap<PathBuf, BTreeSet<u32>>,
     is_exposed: bool,
 }
 
@@ -58,6 +63,7 @@ impl Recorder {
         names.for_each(|name| self.note_links(thread, name));
         for (deed, path) in changes {
             self.note_exposure(&path);
+            self.drafts.forget(&path);
             let replaces = deed.replaces();
             let is_logged =
                 |all: &BTreeSet<_>| all.contains(&(child, true)) || all.contains(&(child, replaces));
@@ -66,29 +72,63 @@ impl Recorder {
             }
             self.children.unfinished.entry(path.clone()).or_default().insert((child, replaces));
             self.children.products.extend(replaces.then(|| (path.clone(), None)));
+            if matches!(deed, ChildsDeed::Makes(_))
+                || replaces && path.ancestors().any(|it| self.known.contains_key(it))
+            {
+                self.children.at_stake.insert(path.clone());
+            }
             // It must follow the record of any reading that came before.
             self.unsent.push(Record::Childs(path.into(), deed));
-            self.records.append(&mut self.unsent);
+            self.send_unsent();
         }
         self.take_records()
+    }
+
+    /// For a file that a `child`'s family is about to open for writing. Its records go with that call's others.
+    pub fn note_childs_writing(&mut self, child: u32, path: &Path) {
+        let drafters = self.children.drafters.entry(path.into()).or_default();
+        if drafters.insert(child) && drafters.len() == 1 && !self.is_full() {
+            self.records.push(Record::Drafting(path.into(), trace_of(path), SystemTime::now()));
+        }
+    }
+
+    /// Whether going back would set aside what is written under this name, so that a child's writes must be told from others'.
+    pub fn is_at_stake(&self, path: &Path) -> bool {
+        self.children.at_stake.contains(path)
+    }
+
+    /// Whether it is, and has changed since this machine's children last closed it.
+    pub fn has_changed_since_closing(&self, path: &Path) -> bool {
+        let left = self.children.products.get(path).copied().flatten().filter(|_| self.is_at_stake(path));
+        left.is_some_and(|it| it != trace_of(path))
+    }
+
+    /// For a name that no process of a `child`'s family has open for writing any more.
+    pub fn note_closing(&mut self, child: u32, path: &Path) {
+        let Some(writers) = self.children.unfinished.get_mut(path) else { return };
+        writers.retain(|it| it.0 != child);
+        if writers.is_empty() {
+            self.children.unfinished.remove(path);
+            let trace = trace_of(path);
+            self.children.products.entry(path.into()).and_modify(|it| *it = Some(trace));
+            self.send_soon(Record::Childs(path.into(), ChildsDeed::Leaves(trace)));
+        }
     }
 
     /// For a descriptor with which a child begins. A file that is its output counts as if it had made that, but for a log.
     pub fn note_childs_descriptor(&mut self, child: u32, number: RawFd) -> Vec<Record> {
         let may_write = |flags| flags & libc::O_ACCMODE != libc::O_RDONLY && flags & libc::O_CLOEXEC == 0;
         if let Ok(path) = std::fs::read_link(format!("/proc/{child}/fd/{number}"))
-            && self.known.contains_key(&path)
+            && (self.known.contains_key(&path) || self.is_at_stake(&path))
             && let Some(flags) = sight::flags_of(child, number).filter(|&it| may_write(it))
         {
             self.note_exposure(&path);
-            if number <= libc::STDERR_FILENO && flags & libc::O_APPEND == 0 {
-                return self.prepare_childs_changes(
-                    child,
-                    child,
-                    [].iter(),
-                    vec![(ChildsDeed::Replaces, path)],
-                );
-            }
+            let deed = match self.known.contains_key(&path) {
+                true if number <= libc::STDERR_FILENO && flags & libc::O_APPEND == 0 => ChildsDeed::Replaces,
+                true => return Vec::new(),
+                false => ChildsDeed::Alters,
+            };
+            return self.prepare_childs_changes(child, child, [].iter(), vec![(deed, path)]);
         }
         Vec::new()
     }
@@ -117,14 +157,14 @@ impl Recorder {
 
     /// The records of how a child's family has left the names that no other is still at work on.
     pub fn note_end_of(&mut self, child: u32) -> Vec<Record> {
-        let is_finished = |_: &PathBuf, all: &mut BTreeSet<(u32, bool)>| {
-            all.retain(|it| it.0 != child);
-            all.is_empty()
-        };
-        for (path, _) in self.children.unfinished.extract_if(.., is_finished) {
-            let trace = trace_of(&path);
-            self.children.products.entry(path.clone()).and_modify(|it| *it = Some(trace));
-            self.records.push(Record::Childs(path.into(), ChildsDeed::Leaves(trace)));
+        let is_its = |all: &BTreeSet<(u32, bool)>| all.iter().any(|it| it.0 == child);
+        let own =
+            Vec::from_iter(self.children.unfinished.iter().filter(|it| is_its(it.1)).map(|it| it.0.clone()));
+        own.iter().for_each(|path| self.note_closing(child, path));
+        let drafted = self.children.drafters.extract_if(.., |_, all| all.remove(&child) && all.is_empty());
+        self.records.extend(drafted.map(|(path, _)| Record::Drafted(path.into())));
+        if let Some(path) = self.drafts.passed_over_by(child) {
+            self.refuse_draft(&path);
         }
         self.flush_readings()
     }

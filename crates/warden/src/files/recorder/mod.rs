@@ -12,6 +12,7 @@ mod writes;
 
 use contents::PIECE_BYTES;
 
+use super::drafts::{self, Drafts};
 use super::locks::Locks;
 use super::names::{is_posix, place_of, resolve};
 use super::stash::Stashes;
@@ -57,9 +58,11 @@ pub struct Recorder {
     code: BTreeSet<OsString>,
     /// The files that have been read, as they last were then, each with those who have read that.
     read: BTreeMap<PathBuf, (Reading, BTreeSet<WorkerId>)>,
-    /// As [`to_be_remade`](super::to_be_remade) has given them, and one that the program is about to use as it is.
+    /// As [`to_be_remade`](super::to_be_remade) has given them.
     pub to_be_remade: BTreeMap<PathBuf, Version>,
-    pub stale_input: Option<PathBuf>,
+    pub drafts: Drafts,
+    /// Why the job must stop: it is about to use one of either as it is.
+    pub objection: Option<String>,
     /// How many have counted against [`readings::MAX_READ`].
     readings: usize,
     /// The links that have been recorded, each with what it said.
@@ -69,6 +72,10 @@ pub struct Recorder {
     /// The records of all those which the log lacks.
     unsent: Vec<Record>,
     unsent_since: Option<Instant>,
+    /// How many of those it has [in advance](Record::Advance).
+    advanced: usize,
+    /// The inputs that have been recorded as [`Record::Overhung`].
+    overhung: BTreeSet<PathBuf>,
     /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
     unhashed: VecDeque<Reading>,
     promptly_hashed: u64,
@@ -138,13 +145,15 @@ impl Recorder {
         let data = self.stashes.data.take();
         let sections = std::mem::take(&mut self.sections);
         let to_be_remade = std::mem::take(&mut self.to_be_remade);
-        let (locks, records) = self.locks.next();
+        let (drafts, (locks, mut records)) = (std::mem::take(&mut self.drafts), self.locks.next());
+        records.extend(drafts.records());
         *self = Self {
             locks,
             records,
             looks,
             sections,
             to_be_remade,
+            drafts,
             ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
         };
         self.stashes.data = data;
@@ -179,6 +188,9 @@ impl Recorder {
             | Change::Removal(name)
             | Change::Follow(name) => self.note_links(pid, name),
             Change::Move(from, to) | Change::Link(from, to) => {
+                if let Some(path) = (!self.drafts.is_empty()).then(|| resolve(pid, from)).flatten() {
+                    self.refuse_draft(&path);
+                }
                 [from, to].into_iter().for_each(|name| self.note_links(pid, name))
             }
             _ => {}
@@ -279,7 +291,7 @@ impl Recorder {
     pub fn flush_readings(&mut self) -> Vec<Record> {
         if !self.records.is_empty() || self.unsent_since.is_some() {
             self.unsent_since = None;
-            self.records.append(&mut self.unsent);
+            self.send_unsent();
             // A look that precedes a change in the log is known not to have seen that.
             self.records.splice(..0, self.looks.take());
         }
@@ -317,7 +329,7 @@ impl Recorder {
 
     /// The ends of its bursts, and the records of reads.
     pub fn settle(&mut self) -> Vec<Record> {
-        self.unsent_since = None;
+        (self.unsent_since, self.advanced) = (None, 0);
         self.records
             .drain(..)
             .chain(self.bursts.end(Duration::ZERO))
@@ -354,6 +366,9 @@ impl Recorder {
             // A try is an attempt, so this call waits.
             Change::Lock(file, _) => self.records.extend(self.locks.prepare_wait((self.disks, pid), file)),
             Change::Read(name) => any(&name).iter().for_each(|path| self.note_read(worker, pid, &name, path)),
+            Change::Mapping(name, end) => {
+                any(&name).iter().for_each(|path| self.note_mapping(worker, path, end))
+            }
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
             Change::Spawn => {
@@ -440,6 +455,17 @@ impl Recorder {
     fn send_soon(&mut self, record: Record) {
         self.unsent.push(record);
         self.unsent_since.get_or_insert_with(Instant::now);
+    }
+
+    fn refuse_draft(&mut self, path: &Path) {
+        if self.drafts.has(path) {
+            self.objection = Some(drafts::refusal(path));
+        }
+    }
+
+    fn send_unsent(&mut self) {
+        self.records.append(&mut self.unsent);
+        self.advanced = 0;
     }
 
     fn place_of(&self, path: &Path) -> Place {

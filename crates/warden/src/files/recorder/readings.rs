@@ -74,7 +74,13 @@ impl Recorder {
     }
 
     pub fn has_unsent_readings(&self) -> bool {
-        !self.unsent.is_empty()
+        self.unsent.len() > self.advanced
+    }
+
+    /// Copies of the records that are waiting, and that have not been given yet.
+    pub fn advance_readings(&mut self) -> Vec<Record> {
+        let new = &self.unsent[std::mem::replace(&mut self.advanced, self.unsent.len())..];
+        new.iter().map(|it| Record::Advance(Box::new(it.clone()))).collect()
     }
 
     pub fn has_unhashed(&self) -> bool {
@@ -149,17 +155,33 @@ impl Recorder {
     }
 
     pub(super) fn note_read(&mut self, worker: WorkerId, pid: u32, name: &Name, target: &Path) {
+        self.refuse_draft(target);
         if self.is_jobs(target) || target.is_dir() {
             return self.note_links(pid, name);
         }
         self.note_version(worker, unresolved(pid, name).unwrap_or(target.into()), target);
     }
 
+    /// For a file that is about to be mapped up to this `end`.
+    pub(super) fn note_mapping(&mut self, reader: WorkerId, target: &Path, end: u64) {
+        self.note_version(reader, target.into(), target);
+        let is_hashed = self.read.get(target).is_some_and(|(last, _)| last.version.length >= end);
+        if !(is_hashed || self.is_jobs(target) || is_systems(target) || self.overhung.contains(target))
+            && self.count_reading()
+        {
+            self.overhung.insert(target.into());
+            self.send_soon(Record::Overhung(target.into()));
+        }
+    }
+
     pub(super) fn note_version(&mut self, reader: WorkerId, path: PathBuf, target: &Path) {
         if let Some(left) = self.to_be_remade.remove(target)
             && versions::version_of(target).is_some_and(|now| now.stamp == left.stamp)
         {
-            self.stale_input = Some(path);
+            self.objection = Some(format!(
+                "{} has changed since the program read it before going back, and no child has made it again",
+                path.display()
+            ));
             return;
         } else if self.is_jobs(target) || is_systems(target) || self.has_given_up {
             return;
