@@ -89,6 +89,20 @@ fn a_racing_flag_is_named_once_and_its_job_goes_on() {
     }
 }
 
+/// Two borrowers of a page that each store once may tear a word with no proof of it. Any race may go unseen.
+#[test]
+fn a_race_that_happens_once_is_named_rightly_or_not_at_all() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/threads/single_stores.c", &[]);
+    let racy = sandbox.run("run --nodes 4 --races warn -- ./single_stores");
+    assert!(racy.status.success() && racy.stdout.ends_with("done\n"), "{racy:?}");
+    let number = |race: &str| race.strip_prefix("`v")?.split('`').next()?.parse::<u32>().ok();
+    let named = Vec::from_iter(races_in(&racy).into_iter().map(number));
+    assert!(named.iter().all(|it| it.is_some_and(|it| (10..90).contains(&it))), "{racy:?}");
+    assert!(named.iter().enumerate().all(|(index, it)| !named[..index].contains(it)), "{racy:?}");
+    assert_silent(&sandbox.run("run --nodes 4 -- ./single_stores locked"), "done");
+}
+
 fn with_library(name: &str) -> Sandbox {
     let sandbox = Sandbox::new();
     fs::rename(

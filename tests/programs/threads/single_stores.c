@@ -41,5 +41,5 @@ int main(int words, char **word) {
         for (long thread = 1; thread < THREADS; thread++) is_whole |= variables[i][0] == value_of(thread);
         if (!is_whole) printf("torn v%d %#lx\n", FIRST + i, variables[i][0]);
     }
-    puts("RIGHT every torn word was named");
+    puts("done");
 }
