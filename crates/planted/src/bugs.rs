@@ -86,6 +86,18 @@ pub enum Bug {
     BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made from a bypass, as if the page were granted.
     BypassKept,
+    /// A token leaves its node, though that has yet to write back the loose releases of other locks.
+    TokenSkipsTheGate,
+    /// A node that is shown another's loose release does not owe its write-back.
+    TokenForgetsItsDebt,
+    /// A publication writes back only the locks that its own worker has used.
+    PublicationLeavesDebts,
+    /// A token that waited at a living node's gate is granted again as soon as a new epoch has voided it.
+    EpochOpensTheGate,
+    /// Recovery writes back no lock for being loose.
+    DebtsDieWithTheirNode,
+    /// It leaves out those whose tokens were at home.
+    ReturnedDebtForgotten,
     /// A grant leaves out the oldest release that the acquirer lacks.
     GrantOneClockShort,
     /// A node serves its workers whether or not it holds its lease.

@@ -64,6 +64,7 @@ impl Display for Case {
             Trial::Halos => " --halos",
             Trial::Teams => " --teams",
             Trial::Stacks => " --stacks",
+            Trial::Ledgers => " --ledgers",
             Trial::Disks => " --disks",
             Trial::Restarts => " --restarts",
         };

@@ -56,6 +56,9 @@ const MESSAGES: &[(Bug, &str)] = &[
 /// Bugs in large sections.
 const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSectionUnpublished];
 
+/// Bugs in what a mutex passes on under `release`.
+const NEED_LEDGERS: &[Bug] = &[Bug::TokenForgetsItsDebt, Bug::TokenSkipsTheGate];
+
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
 const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnsweredUpdateCrossed,
@@ -76,8 +79,10 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DeadBytesKeptPrivately,
     Bug::DeadLoanKept,
     Bug::DeadWritersMarkerSkipped,
+    Bug::DebtsDieWithTheirNode,
     Bug::DeclinedPageOfferedAgain,
     Bug::DoublePassCountedTwice,
+    Bug::EpochOpensTheGate,
     Bug::EveryOverwriteRaces,
     Bug::FatalRaceToldOnce,
     Bug::FetchOutlivesItsFrame,
@@ -114,6 +119,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::ProgramOutrunsItsRace,
     Bug::ProposalIgnored,
     Bug::ProvisionalStampsTakenForProof,
+    Bug::PublicationLeavesDebts,
     Bug::QuiescenceIgnored,
     Bug::RacedBytesCountedAgain,
     Bug::RacesNotAddedUp,
@@ -121,6 +127,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::RedoneUnderAllLocks,
     Bug::RegrantBeforeWriteBack,
     Bug::ReleaseBeforeItsCauses,
+    Bug::ReturnedDebtForgotten,
     Bug::RunnersRoomIgnored,
     Bug::SavedBehindBarriers,
     Bug::SavedPageNotPinned,
@@ -217,6 +224,7 @@ fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
         // With the usual limits, such a seed takes six times as long.
         _ if NEED_STACKS.contains(&bug) => return vec![(Trial::Stacks, Scale::Shrunk)],
+        _ if NEED_LEDGERS.contains(&bug) => &[Trial::Ledgers],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],
     };

@@ -35,6 +35,9 @@ struct Options {
     /// Large sections, where unlocks run ahead. Half the seeds have faults.
     #[arg(long, global = true)]
     stacks: bool,
+    /// Records under `release` that are sometimes used without their locks. Half the seeds have faults.
+    #[arg(long, global = true)]
+    ledgers: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -88,6 +91,7 @@ impl Options {
             _ if self.halos => Trial::Halos,
             _ if self.teams => Trial::Teams,
             _ if self.stacks => Trial::Stacks,
+            _ if self.ledgers => Trial::Ledgers,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,
             (.., true) => Trial::Faults,

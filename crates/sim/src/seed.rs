@@ -4,7 +4,7 @@ use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
 use crate::{Dice, Tally, World, restart, resume, trace};
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::Regime;
+use lockclock_protocol::job::{Consistency, Regime};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -41,11 +41,13 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     match trial {
         Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
         Trial::Restarts => return restart::run(scale.limits(), signals_of(seed), Dice::new(seed)),
-        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks => {}
+        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks | Trial::Ledgers => {}
     }
     let mut dice = Dice::new(variation(seed, 0));
     let (has_teams, has_stacks) = (trial == Trial::Teams, trial == Trial::Stacks);
-    let trial = if has_teams || has_stacks { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
+    let has_ledgers = trial == Trial::Ledgers;
+    let may_be_calm = has_teams || has_stacks || has_ledgers;
+    let trial = if may_be_calm { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
     setup.signals = signals_of(seed);
@@ -64,6 +66,10 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     if has_stacks {
         (setup.job.regime, setup.job.cache) = (Regime::RunAhead, None);
         program.begin_with_stacks(&setup.job.limits, &mut dice);
+    }
+    if has_ledgers {
+        setup.job.consistency = Consistency::Release;
+        program.begin_with_ledgers(&mut dice);
     }
     let outlives_workers = setup.job.outlives_workers();
     if outlives_workers {

@@ -34,6 +34,8 @@ tally! {
     blocked,
     /// Unlocks that returned.
     sections,
+    /// Releases that owed a write-back.
+    loose_releases,
     /// Tries that failed.
     tries_failed,
     /// Condition waits that returned.

@@ -102,6 +102,11 @@ impl Job {
         self.outlives_workers() && (self.mode != Mode::Threads || worker.0 != 0)
     }
 
+    /// Whether every unlock passes on all that happened before it, so that nodes keep [debts](crate::context::Debts).
+    pub(crate) fn keeps_debts(&self) -> bool {
+        self.consistency == Consistency::Release
+    }
+
     /// Whether an unlock returns while its save is still on the way.
     pub fn runs_ahead(&self) -> bool {
         self.regime == Regime::RunAhead

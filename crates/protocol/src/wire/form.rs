@@ -74,6 +74,7 @@ impl WellFormed for ToLockHome {
     fn is_well_formed(&self) -> bool {
         match self {
             Self::Submit(batch) => batch.is_well_formed(),
+            Self::Return { clock, loose, .. } => loose <= clock,
             Self::Holding { since, .. } => since.is_well_formed(),
             Self::Read { block, .. } => block.is_well_formed(),
             _ => true,
@@ -84,8 +85,10 @@ impl WellFormed for ToLockHome {
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, large, .. } => {
-                lock_update.is_well_formed() && large.iter().all(PageMap::is_well_formed)
+            Self::Token { lock_update, loose, large, .. } => {
+                lock_update.is_well_formed()
+                    && *loose <= lock_update.clock
+                    && large.iter().all(PageMap::is_well_formed)
             }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Bytes(bytes) => bytes.block.is_well_formed() && bytes.changes.is_well_formed(),

@@ -58,8 +58,15 @@ pub enum ToLockHome {
     Submit(Arc<ReleaseBatch>),
     /// Tell me when this clock, which another node has submitted, is saved.
     Await(Clock),
-    /// Here is the token back, at this clock.
-    Return(Visit, Clock),
+    /// Here is the token back.
+    Return {
+        /// From which visit.
+        visit: Visit,
+        /// The last release.
+        clock: Clock,
+        /// As in [`ToLockUser::Token`].
+        loose: Clock,
+    },
     /// The token of this visit has come, and may stay without a release.
     Keeping(Visit),
     /// At the start of an epoch: a worker of mine is inside a section.
@@ -89,6 +96,8 @@ pub enum ToLockUser {
     Token {
         /// What has changed.
         lock_update: LockUpdate,
+        /// The last loose release, or zero if that is known to be written back.
+        loose: Clock,
         /// Keep it until somebody else asks.
         keep: bool,
         /// The pages that its last section stored to, if that was large. The receiver will probably want them. A home

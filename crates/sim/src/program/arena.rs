@@ -78,6 +78,11 @@ impl Arena {
         self.take(8, 8).start
     }
 
+    /// So many fresh bytes.
+    pub fn bytes(&mut self, length: u64) -> Range<Address> {
+        self.take(length, 1)
+    }
+
     /// A fresh page.
     pub fn page(&mut self) -> Address {
         self.take(PAGE, PAGE).start

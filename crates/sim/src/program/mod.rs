@@ -5,6 +5,7 @@ mod bulletin;
 mod cascade;
 mod churn;
 mod grid;
+mod ledger;
 mod mix;
 mod pot;
 mod random;

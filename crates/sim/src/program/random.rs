@@ -5,6 +5,7 @@ use super::bulletin::Bulletin;
 use super::cascade::Cascade;
 use super::churn::Churn;
 use super::grid::Grid;
+use super::ledger::Ledger;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
 use super::rota::Rota;
@@ -64,6 +65,7 @@ enum Stage {
     Rota(Rota),
     Shots(Shots),
     Stack(Stack),
+    Ledger(Ledger),
 }
 
 impl Stage {
@@ -178,6 +180,16 @@ impl RandomProgram {
             let stack = Stack::draw(self.workers, limits, &mut self.arena, dice);
             tracing::info!("{stack:?}");
             self.stages.insert(1, Stage::Stack(stack));
+        }
+    }
+
+    /// Has all workers keep ledgers before they do anything else.
+    pub fn begin_with_ledgers(&mut self, dice: &mut Dice) {
+        self.stages.truncate(3);
+        for _ in 0..dice.roll(1..=2) {
+            let ledger = Ledger::draw(&mut self.arena, dice);
+            tracing::info!("{ledger:?}");
+            self.stages.insert(1, Stage::Ledger(ledger));
         }
     }
 
@@ -297,6 +309,7 @@ impl RandomProgram {
                 Stage::Churn(churn) => churn.run(mix, self.everyone).await,
                 Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
                 Stage::Stack(stack) => stack.run(mix, self.everyone).await,
+                Stage::Ledger(ledger) => ledger.run(mix).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {

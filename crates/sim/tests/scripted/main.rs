@@ -4,6 +4,7 @@ mod ahead;
 mod conditions;
 mod cuts;
 mod data_races;
+mod debts;
 mod detours;
 mod discards;
 mod disks;

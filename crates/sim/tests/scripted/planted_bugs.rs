@@ -16,6 +16,7 @@ use crate::ahead::*;
 use crate::conditions::*;
 use crate::cuts::*;
 use crate::data_races::*;
+use crate::debts::*;
 use crate::discards::*;
 use crate::disks::*;
 use crate::failures::*;
@@ -39,6 +40,12 @@ use crate::tries::*;
 use crate::witnesses::*;
 
 catches! {
+    no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
+    shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
+    neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
+    dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
+    returned_debt: ReturnedDebtForgotten by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
+    voided_gate: EpochOpensTheGate by so_does_one_that_a_new_epoch_voids_there saying "wrong byte",
     outsiders_save: SavedBehindBarriers by a_barrier_of_some_shows_what_an_outsider_has_saved,
     last_copies: LastCopiesDropped by a_split_that_parts_both_copies_from_the_voters_is_waited_out,
     last_write: LastWriteInDoubt by nor_one_that_brings_back_what_the_job_had_written_before saying "a rival is missed",

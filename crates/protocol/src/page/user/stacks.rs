@@ -17,7 +17,7 @@ pub(super) struct Stacks {
 }
 
 impl Stacks {
-    /// A lock has bytes on these pages. Under `release` every unlock has the other locks written back anyway.
+    /// A lock has bytes on these pages. Under `release` every unlock passes on what other locks have written anyway.
     pub fn note(&mut self, lock: LockId, mut pages: impl Iterator<Item = Page>, cx: &Context) {
         if cx.job.mode == Mode::Threads
             && cx.job.consistency != Consistency::Release
