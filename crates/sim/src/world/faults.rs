@@ -93,6 +93,11 @@ impl World {
         }
     }
 
+    /// Has a worker behave as a rank with several threads does, whose unlocks publish at once.
+    pub fn give_threads(&mut self, id: WorkerId) {
+        self.process(id).worker.expect_bystanders();
+    }
+
     /// Loses all that one machine sends to another.
     pub fn cut(&mut self, from: Machine, to: Machine) {
         trace::set_actor(trace::Actor::Fate);

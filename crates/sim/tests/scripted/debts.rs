@@ -2,9 +2,9 @@
 
 use crate::story::{Story, read, write};
 use lockclock_memory::Address;
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{Consistency, OnFailure, Regime};
-use lockclock_protocol::{LockId, Machine};
 
 /// A word with its lock, and a mutex that guards nothing but a flag.
 #[derive(Clone, Copy)]
@@ -90,7 +90,7 @@ fn mutexes_that_stay_on_a_node_write_nothing_back() {
 fn gated() -> (Story, Scene) {
     let (mut story, it) = outlived();
     story.writes(12, it.guard, it.x, 7);
-    story.world.stall(Machine(6), Machine(4));
+    story.cut(6, 4);
     story.writes(12, it.mutex, it.flag, 1);
     (story, it)
 }
@@ -112,7 +112,7 @@ pub fn so_does_one_that_a_new_epoch_voids_there() {
     let epoch = story.world.epoch();
     // The word's notice cannot reach the old copy, so no write-back can end.
     story.world.run_for(crate::story::TIMEOUT * 9 / 10);
-    story.world.stall(Machine(3), Machine(2));
+    story.cut(3, 2);
     story.starts(2, async move |t| write(&t, it.mutex, it.flag, 1).await);
     story.settle();
     let follower = story.blocks(4, async move |t| (read(&t, it.mutex, it.flag).await, t.get(it.x).await));
