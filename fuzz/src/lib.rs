@@ -51,6 +51,7 @@ fn job(mode: Mode) -> Job {
         memory: 1 << 30,
         cache: None,
         limits: Default::default(),
+        racks: Default::default(),
     }
 }
 

@@ -59,8 +59,8 @@ pub fn enter(mut options: RunOptions) -> anyhow::Result<RunOptions> {
     }
     for file in HOST_FILES.into_iter().flat_map(env::var) {
         let list = format!("@{file}");
-        let names = crate::cluster::host_names(&list)?;
-        if names.iter().any(|it| *it != names[0]) {
+        let names = crate::host_file::read(&list)?;
+        if names.iter().any(|it| it.name != names[0].name) {
             options.hosts = Some(list);
         }
     }

@@ -1,10 +1,11 @@
 //! The machines of a job, their addresses, and this command's part in starting them.
 
-use super::{hostlist, slurm};
+use super::{host_file, slurm};
 use crate::options::RunOptions;
 use crate::terminal::BadOption;
 use crate::threads;
 use anyhow::{Context, anyhow, ensure};
+use lockclock_protocol::racks::Racks;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
@@ -33,6 +34,8 @@ pub struct Host {
     /// What is resolved to its address. Hosts that share this take different ports.
     pub network_name: String,
     pub ip: IpAddr,
+    /// As the host file or Slurm names it.
+    pub rack: Option<String>,
 }
 
 /// The machines of a job.
@@ -54,11 +57,16 @@ impl Cluster {
             );
             Ok(cluster)
         } else if let Some(step) = step_of(options) {
-            Ok(Self { hosts: resolve(step.hosts()?)?, role: Role::Task(step) })
+            let mut hosts = resolve(step.hosts()?)?;
+            let racks = slurm::racks().filter(|racks| hosts.iter().all(|it| racks.contains_key(&it.name)));
+            if let Some(racks) = racks.filter(|_| options.racks.is_none()) {
+                hosts.iter_mut().for_each(|it| it.rack = racks.get(&it.name).cloned());
+            }
+            Ok(Self { hosts, role: Role::Task(step) })
         } else {
             let emulate = |index: u16| {
                 let ip = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(index));
-                Host { name: ip.to_string(), network_name: ip.to_string(), ip: ip.into() }
+                Host { name: ip.to_string(), network_name: ip.to_string(), ip: ip.into(), rack: None }
             };
             let hosts = (0..options.nodes.unwrap_or(DEFAULT_MACHINES)).map(emulate).collect();
             Ok(Self { hosts, role: Role::Emulating })
@@ -68,8 +76,11 @@ impl Cluster {
     /// The machines of a `--hosts` list.
     pub fn of_hosts(list: &str, role: Role) -> anyhow::Result<Self> {
         let without_user = |name: String| (name.rsplit('@').next().unwrap_or(&name).to_owned(), name);
-        let names = host_names(list)?.into_iter().map(without_user).map(|(network, name)| (name, network));
+        let entries = host_file::read(list)?;
+        let names =
+            entries.iter().map(|it| without_user(it.name.clone())).map(|(network, name)| (name, network));
         let mut hosts = resolve(names.collect())?;
+        hosts.iter_mut().zip(entries).for_each(|(host, entry)| host.rack = entry.rack);
         if role == Role::Head {
             show_outward_address(&mut hosts);
         }
@@ -85,6 +96,26 @@ impl Cluster {
             );
         }
         Ok(Self { hosts, role })
+    }
+
+    /// The racks that the hosts have been given, or else the `count` of `--racks`.
+    pub fn racks(&self, count: Option<u16>) -> anyhow::Result<Racks> {
+        let (placed, machines) = (self.hosts.iter().find(|it| it.rack.is_some()), self.hosts.len() as u16);
+        match (placed, self.hosts.iter().find(|it| it.rack.is_none()), count) {
+            (Some(_), _, Some(_)) => anyhow::bail!("--hosts names racks itself; leave out --racks"),
+            (Some(one), Some(other), _) => {
+                anyhow::bail!(
+                    "--hosts names the rack of {} and not that of {}; name each host's",
+                    one.name,
+                    other.name
+                )
+            }
+            (None, _, Some(count)) if machines % count == 0 => Ok(Racks::equal(machines, count)),
+            (None, _, Some(count)) => anyhow::bail!(
+                "{machines} machines do not fill {count} racks of equal size; write rack=NAME after each host in a host file"
+            ),
+            (.., None) => Ok(Racks::named(self.hosts.iter().map(|it| &it.rack))),
+        }
     }
 
     /// Whether several machines are only loopback addresses of this one.
@@ -125,26 +156,6 @@ pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
     slurm::Step::current().filter(|_| options.hosts.is_none() && options.nodes.is_none())
 }
 
-/// The names in `a,b,c`, or in `@FILE`, which may also have comments.
-pub(crate) fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
-    let text = match list.strip_prefix('@') {
-        Some(file) => {
-            let bytes = std::fs::read(file).with_context(|| format!("cannot read the host file {file}"))?;
-            // That heeds a byte order mark. A comment may be in any other encoding.
-            encoding_rs::UTF_8.decode(&bytes).0.into_owned()
-        }
-        None => list.to_owned(),
-    };
-    let lines = text.lines().map(|line| line.split('#').next().unwrap_or(line));
-    let names = hostlist::expand(&Vec::from_iter(lines).join(" "))?;
-    ensure!(!names.is_empty(), "--hosts names no machine");
-    // The resolver would take a bare number for an address.
-    if let Some(word) = names.iter().find(|it| it.contains('=') || it.parse::<u16>().is_ok()) {
-        anyhow::bail!("--hosts has {word:?}, which is no host's name; give counts by --workers-per-node");
-    }
-    Ok(names)
-}
-
 /// Looks up pairs of a name and a network name, all at once. IPv4 is preferred.
 fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
     let look_up = |(name, network_name): (String, String)| {
@@ -152,7 +163,7 @@ fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
         let ip = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).with_context(|| {
             format!("cannot find the address of host {network_name}; check its name, or give its address")
         })?;
-        Ok(Host { name, network_name, ip })
+        Ok(Host { name, network_name, ip, rack: None })
     };
     let lookups: Vec<_> = names.into_iter().map(|pair| threads::spawn(move || look_up(pair))).collect();
     let found = lookups.into_iter().map(|lookup| lookup.join().expect("a panic aborts"));

@@ -5,15 +5,20 @@ use anyhow::{Context, ensure};
 /// More than any job can have, so that a slip of the finger fills no memory.
 const MOST_HOSTS: usize = 1 << 16;
 
-/// The names in a list, in its order. Commas outside brackets, and white space, part its items.
-pub fn expand(list: &str) -> anyhow::Result<Vec<String>> {
+/// Commas outside brackets, and white space, part the items of a list.
+pub fn items(list: &str) -> impl Iterator<Item = &str> {
     let mut in_brackets = false;
-    let parts_items = |letter: char| {
+    let parts_items = move |letter: char| {
         in_brackets = letter == '[' || in_brackets && letter != ']';
         letter.is_whitespace() || letter == ',' && !in_brackets
     };
+    list.split(parts_items).filter(|it| !it.is_empty())
+}
+
+/// The names in a list, in its order.
+pub fn expand(list: &str) -> anyhow::Result<Vec<String>> {
     let mut names = Vec::new();
-    for item in list.split(parts_items).filter(|it| !it.is_empty()) {
+    for item in items(list) {
         names.extend(expand_item(item).with_context(|| format!("cannot read the hosts {item:?}"))?);
         ensure!(names.len() <= MOST_HOSTS, "the list has over {MOST_HOSTS} hosts");
     }

@@ -12,6 +12,7 @@ pub mod dismissals;
 pub mod ends;
 pub mod event;
 pub mod heap;
+mod host_file;
 mod hostlist;
 pub mod idle;
 mod key;

@@ -42,6 +42,10 @@ pub struct RunOptions {
     /// With --host-index: join the job if it is running, as a second try does; without it, wait for that job's end
     #[arg(long, requires = "host_index")]
     pub rejoin: bool,
+    /// The hosts, in their order, lie in N racks of equal size, each of which may fail as one [default: as the host
+    /// file or Slurm's topology says; otherwise copies are far apart in the list]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(3..))]
+    pub racks: Option<u16>,
     /// Nodes on each machine; they fail together
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub nodes_per_host: u16,
@@ -324,6 +328,7 @@ impl RunOptions {
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
             limits: self.limits(),
+            racks: Default::default(),
         })
     }
 }

@@ -43,6 +43,7 @@ pub const FIRST_PORTS: Range<u16> = 10_240..16_000;
 pub struct Setting {
     pub name: String,
     pub cluster: Cluster,
+    #[serde(with = "lockclock_protocol::job::with_racks")]
     pub job: Job,
     pub program: Vec<OsString>,
     pub policy: Policy,
@@ -98,6 +99,7 @@ impl Setting {
 
     pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
         let job = options.job(cluster.hosts.len()).map_err(BadOption)?;
+        let job = Job { racks: cluster.racks(options.racks).map_err(BadOption)?, ..job };
         let key = match (&options.key_file, &cluster.role) {
             (Some(path), _) => JobKey::from_contents(&super::key::read(path)?),
             (None, Role::Task(step)) => step.key()?,

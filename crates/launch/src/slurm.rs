@@ -36,6 +36,24 @@ fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
 }
 
+/// The lowest switch or the block of each machine, unless Slurm will not say.
+pub fn racks() -> Option<HashMap<String, String>> {
+    scontrol(&["show", "topology"]).map(|it| racks_in(&it))
+}
+
+fn racks_in(topology: &str) -> HashMap<String, String> {
+    let mut racks = HashMap::new();
+    for record in topology.lines().filter(|it| field(it, "Level").is_none_or(|level| level == "0")) {
+        let Some(rack) = field(record, "SwitchName").or(field(record, "BlockName")) else { continue };
+        // A machine that cannot be placed keeps the topology from being used.
+        for name in field(record, "Nodes").and_then(|it| super::hostlist::expand(it).ok()).unwrap_or_default()
+        {
+            racks.entry(name).or_insert_with(|| rack.into());
+        }
+    }
+    racks
+}
+
 /// Whether the site has `KillOnBadExit`. If Slurm will not say, there is nothing to warn of.
 fn kills_by_default() -> bool {
     let settings = scontrol(&["show", "config"]).unwrap_or_default();
@@ -209,4 +227,18 @@ fn create_key(path: &Path) -> std::io::Result<()> {
     let linked = fs::hard_link(&draft, path);
     fs::remove_file(draft)?;
     linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machines_rack_is_its_lowest_switch() {
+        let racks = racks_in(
+            "SwitchName=top Level=1 LinkSpeed=1 Nodes=n[01-03],gpu1 Switches=s[0-1]\n\
+             SwitchName=s0 Level=0 LinkSpeed=1 Nodes=n[01-02]\nSwitchName=s1 Level=0 LinkSpeed=1 Nodes=n03,gpu1\n",
+        );
+        assert_eq!(["n01", "n02", "n03", "gpu1"].map(|it| &racks[it]), ["s0", "s0", "s1", "s1"]);
+    }
 }

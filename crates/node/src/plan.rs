@@ -16,6 +16,7 @@ use std::path::PathBuf;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// The job's settings.
+    #[serde(with = "lockclock_protocol::job::with_racks")]
     pub job: Job,
     /// `--strict` and `--trust`, which only the workers need.
     pub policy: Policy,

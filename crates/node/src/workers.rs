@@ -635,6 +635,7 @@ mod tests {
             memory: 1 << 30,
             cache: None,
             limits: Default::default(),
+            racks: Default::default(),
         };
         let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());

@@ -306,6 +306,16 @@ pub enum Bug {
     ListenerBlamed,
     /// A machine that is left out drops its shares, though they have yet to get their copies again.
     SpareForgetsShares,
+    /// A machine's copies go to the next machines, which are in its rack.
+    CopiesShareRack,
+    /// The voters are the first machines, which are in one rack.
+    VotersShareRack,
+    /// A new copy goes to the least loaded node, whatever its rack.
+    RepairIgnoresRacks,
+    /// No voter moves to a rack that has come back.
+    VotersStayInOneRack,
+    /// A share that has moved to its holder's rack gets no copy in another.
+    HoldersShareRack,
     /// A share is given to a machine that has no memory to run it, though others have.
     RunnersRoomIgnored,
     /// A spare does not say how much memory it has, and is taken to have enough.

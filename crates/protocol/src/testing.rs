@@ -19,6 +19,7 @@ pub fn job(machines: u16, nodes_per_host: u16, copies: u8) -> Job {
         memory: 1 << 30,
         cache: None,
         limits: Default::default(),
+        racks: Default::default(),
     }
 }
 

@@ -28,6 +28,7 @@ fn oracle() -> Oracle {
         memory: 1 << 20,
         cache: None,
         limits: Default::default(),
+        racks: Default::default(),
     })
 }
 

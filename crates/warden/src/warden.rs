@@ -178,8 +178,9 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
     afford_connections(machine, setting.job.machines.into())?;
     std::sync::LazyLock::force(&super::files::STARTED);
     std::sync::LazyLock::force(&super::files::FIRST_DIRECTORY);
-    let me =
-        Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
+    let (disks, rack) =
+        (name_of_disks(setting.data.is_some()), setting.job.racks.of(lockclock_protocol::Machine(machine)));
+    let me = Peer { machine, boot: u64::from_le_bytes(random()), disks, rack };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
     let folder = folder.transpose()?.inspect(|_| files::note_sound_disks());
     let warden = Arc::new(Warden::new(setting, me, network, streams, report, folder));

@@ -67,7 +67,16 @@ fn with_three_copies_two_machines_may_die_together() {
     assert_eq!(last.ask("deposit 1"), 2);
 }
 
-fn kill_together(stage: &mut Stage, machines: [usize; 2]) {
+#[test]
+fn the_loss_of_the_first_rack_loses_no_saved_write() {
+    let (mut stage, puppets) = Stage::new::<12>(&format!("{CONTINUE} --racks 3"));
+    puppets.iter().zip(1..).for_each(|(puppet, balance)| assert_eq!(puppet.ask("deposit 1"), balance));
+    kill_together(&mut stage, [0, 1, 2, 3]);
+    stage.await_repair();
+    together(&puppets[4..], "deposit 0", 12);
+}
+
+fn kill_together<const N: usize>(stage: &mut Stage, machines: [usize; N]) {
     stage.cluster.pause(&machines);
     machines.into_iter().for_each(|machine| stage.cluster.kill(machine));
 }

@@ -81,10 +81,11 @@ pub fn voters_for(machines: usize) -> usize {
     }
 }
 
-/// The last node on each of the first machines. Slot 0 is avoided, since it also starts as the registry's primary.
+/// The last node on each of a few machines in different racks. Slot 0 is avoided, since it also starts as the registry's primary.
 pub fn first_voters(job: &Job) -> Vec<NodeId> {
-    let machines = 1..=voters_for(job.machines.into()) as u32;
-    machines.map(|machine| NodeId(machine * u32::from(job.nodes_per_host) - 1)).collect()
+    let machines =
+        BTreeSet::from_iter(job.spread_machines().into_iter().take(voters_for(job.machines.into())));
+    machines.into_iter().map(|machine| NodeId(u32::from(job.slots_on(machine).end) - 1)).collect()
 }
 
 impl View {
@@ -225,9 +226,36 @@ impl Configuration {
         voters_for(machines.len())
     }
 
+    /// How many voters on other machines may fail together with `node`.
+    pub fn voters_near(&self, node: NodeId) -> usize {
+        let place = |node| usize::from(self.job.machine_of_node(node).0);
+        let others = self.voters.iter().map(|&it| place(it)).filter(|&it| it != place(node));
+        self.placement.ring().clashes(place(node), others)
+    }
+
+    /// The members on machines that have no voter.
+    pub fn candidates(&self) -> impl Iterator<Item = NodeId> {
+        let machine = |node| self.job.machine_of_node(node);
+        self.view
+            .nodes()
+            .filter(move |&node| self.voters.iter().all(|&voter| machine(voter) != machine(node)))
+    }
+
+    /// The voters of a rack that has most of them, if one could move to a candidate that `is_sound`, in a rack with fewer. That is
+    /// so when a rack has come back.
+    pub fn crowded_voters(&self, is_sound: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let is_crowded =
+            |&voter: &NodeId| self.job.racks.are_known() && self.voters_near(voter) + 1 >= self.majority();
+        let crowd = Vec::from_iter(self.voters.iter().copied().filter(is_crowded));
+        let is_better = |node| is_sound(node) && self.voters_near(node) + 1 < crowd.len();
+        if !crowd.is_empty() && self.candidates().any(is_better) { crowd } else { Vec::new() }
+    }
+
     /// How many shards lack a filled copy, plus one if a voter has yet to be replaced.
     pub fn under_replicated(&self) -> usize {
         let living = self.voters.iter().filter(|&&voter| self.is_in(voter)).count();
-        self.placement.under_replicated() + usize::from(living < self.voters_wanted().max(self.voters.len()))
+        let lacks_voter =
+            living < self.voters_wanted().max(self.voters.len()) || !self.crowded_voters(|_| true).is_empty();
+        self.placement.under_replicated() + usize::from(lacks_voter)
     }
 }

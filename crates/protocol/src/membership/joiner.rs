@@ -211,6 +211,7 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
             memory,
             cache,
             limits,
+            racks: _,
         } = job;
         [
             format!("{machines} machines"),

@@ -213,15 +213,21 @@ impl LeaderPolicy {
         }
         if voters.len() > wanted {
             let others = voters.iter().copied().filter(|&voter| voter != self.me);
-            return others.max_by_key(|&voter| !detector.hears(voter)).map(Proposal::Remove);
+            return others
+                .max_by_key(|&voter| (!detector.hears(voter), configuration.voters_near(voter)))
+                .map(Proposal::Remove);
         }
         if let Some(learner) = learner {
             return learner.caught_up.then_some(Proposal::Promote(learner.node));
         }
-        let machine = |node| configuration.job().machine_of_node(node);
-        let is_apart = |node| voters.iter().all(|&voter| machine(voter) != machine(node));
-        let candidates = configuration.view().nodes().filter(|&node| detector.hears(node) && is_apart(node));
-        candidates.take(wanted - voters.len()).next().map(Proposal::AddLearner)
+        if voters.len() == wanted {
+            planted::bug!(VotersStayInOneRack => return None);
+            let crowd = configuration.crowded_voters(|node| detector.hears(node));
+            let all_work = voters.iter().all(|&voter| detector.hears(voter));
+            return crowd.into_iter().find(|&voter| all_work && voter != self.me).map(Proposal::Remove);
+        }
+        let candidates = configuration.candidates().filter(|&node| detector.hears(node));
+        candidates.min_by_key(|&node| configuration.voters_near(node)).map(Proposal::AddLearner)
     }
 
     fn admit(&mut self, configuration: &Configuration) -> Option<ViewChange> {

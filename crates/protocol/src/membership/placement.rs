@@ -5,6 +5,7 @@
 //! removed.
 
 use crate::types::job::Job;
+use crate::types::racks::Ring;
 use crate::types::view::{Chain, Copy, View};
 use crate::{Epoch, Machine, NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, getset::Getters)]
 pub struct Placement {
     job: Job,
+    #[getset(get = "pub")]
+    ring: Ring,
     #[getset(get = "pub")]
     chains: Vec<Chain>,
     /// For each chain that has a copy too many, the one that is removed once the joiner's copy is filled.
@@ -33,28 +36,27 @@ impl Duty {
 }
 
 impl Placement {
-    /// Gives each node an equal share, and spreads the backups of each machine's shards over all the other machines.
+    /// Gives each node an equal share, and deals the backups of each machine's shards round its [copysets](Ring::copyset).
     pub fn first(job: &Job) -> Self {
         assert!(
             (1..=job.machines).contains(&job.chain_length().into()),
             "each copy needs a machine of its own"
         );
-        let [slots, machines, per_host] = [job.slots(), job.machines, job.nodes_per_host].map(usize::from);
-        let backups = usize::from(job.chain_length()) - 1;
+        let ([slots, per_host], ring) = ([job.slots(), job.nodes_per_host].map(usize::from), job.ring());
         let wanted = job.limits.fewest_shards.div_ceil(slots).max(job.limits.shards_per_slot);
         let rounds = wanted.min(usize::from(u16::MAX) / slots);
         let chain = |shard: usize| {
             let (round, primary) = (shard / slots, shard % slots);
-            let turn = (round * per_host + primary % per_host) * backups;
-            let hops = (turn..turn + backups).map(|turn| 1 + turn % (machines - 1));
-            let nodes =
-                [0].into_iter().chain(hops).map(|hops| NodeId(((primary + hops * per_host) % slots) as u32));
+            let (machine, seat) = (primary / per_host, primary % per_host);
+            let machines = [machine].into_iter().chain(ring.copyset(machine, round * per_host + seat));
+            let nodes = machines.map(|machine| NodeId((machine * per_host + seat) as u32));
             Chain {
                 copies: nodes.map(|node| Copy { node, filled: true }).collect(),
                 primary_since: Epoch::FIRST,
             }
         };
-        Self { job: job.clone(), chains: (0..rounds * slots).map(chain).collect(), leaving: BTreeMap::new() }
+        let chains = (0..rounds * slots).map(chain).collect();
+        Self { job: job.clone(), ring, chains, leaving: BTreeMap::new() }
     }
 
     /// The chains for the epoch after `last`.
@@ -134,14 +136,17 @@ impl Placement {
         }
     }
 
-    /// Appends copies to short chains, on the least loaded nodes, while there are machines for them.
+    /// Appends copies to short chains, on the least loaded nodes of other racks, while there are machines for them.
     fn replenish(&mut self, members: &[NodeId]) {
         let mut loads = self.loads(members, |_| true);
         for shard in 0..self.chains.len() {
             while (1..self.job.chain_length().into()).contains(&self.chains[shard].copies.len()) {
                 let (before, after) = members.split_at(shard % members.len());
                 let fitting = after.iter().chain(before).filter(|&&node| self.fits(shard, node));
-                let Some(&node) = fitting.min_by_key(|node| loads[node]) else { break };
+                let cost = |&&node: &&NodeId| (self.clashes(shard, node, None), loads[&node]);
+                let Some(&node) = fitting.min_by_key(cost) else {
+                    break;
+                };
                 self.chains[shard].copies.push(Copy { node, filled: false });
                 *loads.entry(node).or_default() += 1;
             }
@@ -156,7 +161,12 @@ impl Placement {
             let copies = chain.copies.iter().enumerate().filter(|&(position, _)| Duty::of(position) == duty);
             copies.map(move |(_, copy)| (shard, copy.node))
         });
-        let busiest = places.max_by_key(|(_, node)| loads[node]);
+        let keeps_apart = |&(shard, node): &(usize, NodeId)| {
+            self.clashes(shard, joiner, Some(node)) <= self.clashes(shard, node, Some(node))
+        };
+        // Where racks are only guessed, an even load counts for more.
+        let allowed = places.filter(|place| !self.job.racks.are_known() || keeps_apart(place));
+        let busiest = allowed.max_by_key(|place| (loads[&place.1], keeps_apart(place)));
         let Some((shard, node)) = busiest.filter(|(_, node)| loads[node] > loads[&joiner] + 1) else {
             return false;
         };
@@ -179,6 +189,14 @@ impl Placement {
             }
         }
         loads
+    }
+
+    /// How many of a shard's copies, but for one that is to go, may fail together with `node`.
+    fn clashes(&self, shard: usize, node: NodeId, going: Option<NodeId>) -> usize {
+        planted::bug!(RepairIgnoresRacks => return 0);
+        let place = |node| usize::from(self.job.machine_of_node(node).0);
+        let staying = self.chains[shard].copies.iter().filter(|copy| Some(copy.node) != going);
+        self.ring.clashes(place(node), staying.map(|copy| place(copy.node)))
     }
 
     fn fits(&self, shard: usize, node: NodeId) -> bool {

@@ -8,11 +8,15 @@
 //! the job, with the reason, and nothing worse.
 
 use super::{CheckpointId, Holding, Peer, Size};
+use crate::racks::{Racks, Ring};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most shares into which a member cuts what it saves. More would spread a loss further, and cost more files.
 const MAX_SHARES: usize = 16;
+/// Every member is told who has each share. So in a large job each has fewer, but never fewer than this.
+const MIN_SHARES: usize = 4;
+const SHARES_IN_ALL: usize = 4096;
 
 /// Who is to have one share, as an incarnation begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,15 +86,46 @@ impl Room {
 
 /// How many shares a member begins with, among so many.
 pub(super) fn shares_each(members: usize) -> usize {
-    (members - 1).clamp(1, MAX_SHARES)
+    (members - 1).clamp(1, (SHARES_IN_ALL / members).clamp(MIN_SHARES, MAX_SHARES))
 }
 
-/// The other members, in the order in which they are given copies of a share that `runner` runs. It begins at another
-/// member for each of the runner's shares.
-pub(super) fn deputies(members: &[Peer], runner: Peer, share: usize) -> impl Iterator<Item = Peer> {
-    let place = members.iter().position(|&peer| peer == runner).expect("it is one of them");
-    let others = members[place + 1..].iter().chain(&members[..place]).copied();
-    others.cycle().skip(share % shares_each(members.len())).take(members.len() - 1)
+/// Some members, as the holders of copies.
+pub(super) struct Holders {
+    /// In the order of the host list.
+    peers: Vec<Peer>,
+    ring: Ring,
+}
+
+impl Holders {
+    pub(super) fn new(members: &[Peer], copies: usize) -> Self {
+        let mut peers = members.to_vec();
+        peers.sort_unstable();
+        Self { ring: Ring::new(peers.len(), Racks::named(peers.iter().map(|it| it.rack)), copies), peers }
+    }
+
+    fn place(&self, peer: Peer) -> usize {
+        self.peers.binary_search(&peer).expect("it is one of them")
+    }
+
+    /// Whether a member would outlast the loss of any rack that has one of `others`.
+    pub(super) fn is_apart(&self, peer: Peer, others: &[Peer]) -> bool {
+        planted::bug!(HoldersShareRack => return !others.contains(&peer));
+        self.ring.clashes(self.place(peer), others.iter().map(|&it| self.place(it))) == 0
+    }
+
+    /// The other members, in the order in which they are given copies of a share that `runner` runs: a copyset, then the rest of
+    /// other racks, and last those of its own. Some come twice.
+    pub(super) fn for_share(&self, runner: Peer, share: usize) -> impl Iterator<Item = Peer> {
+        let (place, count) = (self.place(runner), self.peers.len());
+        let set = self.ring.copyset(place, share);
+        let first = set.first().copied().unwrap_or(place);
+        let rest = move |is_near| {
+            (first..first + count)
+                .map(move |it| it % count)
+                .filter(move |&it| it != place && self.ring.are_near(it, place) == is_near)
+        };
+        set.into_iter().chain(rest(false)).chain(rest(true)).map(|it| self.peers[it])
+    }
 }
 
 /// One for each share, given the machines that saved them. Nothing, if some share is on none of these machines.
@@ -111,17 +146,17 @@ pub(super) fn deal(
     let mut rooms: Rooms = machines.iter().map(|(peer, has)| (*peer, Room::of(has, checkpoint))).collect();
     let runners = choose_runners(&peers, savers, &found, &mut rooms);
     let mut shares = Vec::new();
-    for ((Size { bytes, .. }, mut holders), runner) in found.into_iter().zip(runners) {
+    for ((Size { bytes, .. }, mut holders), runner) in found.iter().cloned().zip(runners) {
         let source = *holders.first()?;
         holders.extend(Some(runner).filter(|it| !holders.contains(it)));
         shares.push(Keeping { bytes, source, runner, lacking: Vec::new(), holders });
     }
     shares.iter_mut().for_each(|share| share.shed(&mut rooms));
-    for (index, share) in shares.iter_mut().enumerate() {
-        share.replenish(deputies(&peers, share.runner, index), copies, &mut rooms);
-        let lacking = machines.iter().filter(|(_, has)| !has.shares.contains_key(&(checkpoint, index)));
-        let needs = |peer: &Peer| *peer == share.runner || share.holders.contains(peer);
-        share.lacking = lacking.map(|(peer, _)| *peer).filter(needs).collect();
+    let all = Holders::new(&peers, copies);
+    for (index, (share, (_, had))) in shares.iter_mut().zip(&found).enumerate() {
+        share.replenish(&all, index, copies, &mut rooms);
+        let needy = BTreeSet::from_iter(share.holders.iter().copied().chain([share.runner]));
+        share.lacking = needy.into_iter().filter(|it| !had.contains(it)).collect();
     }
     Some(shares)
 }
@@ -134,7 +169,9 @@ fn choose_runners(
     found: &[(Size, Vec<Peer>)],
     rooms: &mut Rooms,
 ) -> Vec<Peer> {
-    let homes = Vec::from_iter(savers.iter().map(|&saver| place_of_saver(peers, savers, saver)));
+    let distinct = Vec::from_iter(BTreeSet::from_iter(savers.iter().copied()));
+    let homes = BTreeMap::from_iter(distinct.iter().map(|&it| (it, place_of_saver(peers, &distinct, it))));
+    let homes = Vec::from_iter(savers.iter().map(|saver| homes[saver]));
     let mut places = vec![None; savers.len()];
     let (mut workers, mut shares) = (vec![0; peers.len()], vec![0; peers.len()]);
     for may_move in [false, true] {
@@ -188,13 +225,19 @@ impl Keeping {
         }
     }
 
-    /// Gives it its copies again, where they fit. A last holder that is short of memory hands its own over.
-    fn replenish(&mut self, deputies: impl Iterator<Item = Peer>, copies: usize, rooms: &mut Rooms) {
-        for peer in deputies {
-            let lasting = self.holders.iter().filter(|holder| !rooms[holder].is_short()).count();
+    /// Gives it its copies again, where they fit, and one more if all are in one rack. A last holder that is short of memory hands
+    /// its own over.
+    fn replenish(&mut self, all: &Holders, index: usize, copies: usize, rooms: &mut Rooms) {
+        for peer in all.for_share(self.runner, index) {
+            let lasting = Vec::from_iter(self.holders.iter().copied().filter(|it| !rooms[it].is_short()));
+            let is_exposed = copies > 1 && lasting.iter().all(|&it| !all.is_apart(it, &lasting[..1]));
+            if lasting.len() >= copies && !is_exposed {
+                return;
+            }
+            let is_wanted = lasting.len() < copies || all.is_apart(peer, &lasting[..1]);
             let room = rooms.get_mut(&peer).expect("each has one");
             let fits = room.left >= self.bytes.into() && room.can_receive(self.bytes);
-            if lasting < copies && fits && !self.holders.contains(&peer) {
+            if is_wanted && fits && !self.holders.contains(&peer) {
                 room.receive(self.bytes);
                 self.holders.push(peer);
                 self.shed(rooms);
@@ -244,7 +287,11 @@ mod tests {
     #[test]
     fn a_share_stays_with_its_savers_disks_when_the_machines_come_in_another_order() {
         let peers = |disks: [u64; 3]| {
-            Vec::from_iter((0..).zip(disks).map(|(machine, disks)| Peer { machine, boot: 0, disks }))
+            Vec::from_iter((0..).zip(disks).map(|(machine, disks)| Peer {
+                machine,
+                disks,
+                ..Peer::default()
+            }))
         };
         let runners = |then, now| {
             let room = |peer| (peer, Room::of(&Holding::default(), CheckpointId::default()));

@@ -1,11 +1,11 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
-use super::custody::{self, Keeping};
+use super::custody::{self, Holders, Keeping};
 use super::{Manifest, Size};
 use crate::WorkerId;
 use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_n;
 
 /// Restarts in a row that may go back to one checkpoint although no machine was lost that had not been before.
@@ -25,6 +25,8 @@ pub struct Peer {
     pub boot: u64,
     /// The same for wardens that see the same local disks.
     pub disks: u64,
+    /// As [`Racks::of`](crate::racks::Racks::of) gives it.
+    pub rack: u16,
 }
 
 /// Later checkpoints are greater. The default is the job's start.
@@ -118,7 +120,13 @@ impl Incarnation {
             Mode::Ranks(_) if !self.shares.is_empty() => Mode::Ranks(0),
             mode => mode,
         };
-        Job { machines: self.members.len() as u16, copies: 1, mode, ..whole.clone() }
+        Job {
+            machines: self.members.len() as u16,
+            copies: 1,
+            mode,
+            racks: Default::default(),
+            ..whole.clone()
+        }
     }
 
     /// The member that is to run a worker. One that the checkpoint does not have is dealt by its number, unless its creator
@@ -167,15 +175,28 @@ impl Incarnation {
     ///
     /// The shares that it begins from go on, where they are. A member that runs none of those gets new ones.
     pub fn layout(&self, copies: usize) -> Vec<Vec<Peer>> {
-        let idle = self.members.iter().filter(|&&member| self.shares.iter().all(|it| it.runner != member));
+        let (all, runners) = (
+            Holders::new(&self.members, copies),
+            BTreeSet::from_iter(self.shares.iter().map(|it| it.runner)),
+        );
+        let idle = self.members.iter().filter(|member| !runners.contains(member));
         let new =
             idle.flat_map(|&member| repeat_n((member, &[][..]), custody::shares_each(self.members.len())));
         let shares = self.shares.iter().map(|it| (it.runner, &it.holders[..])).chain(new);
         let holders = |(index, (runner, old)): (usize, (Peer, &[Peer]))| {
             let mut holders = vec![runner];
-            for peer in old.iter().copied().chain(custody::deputies(&self.members, runner, index)) {
-                if holders.len() < copies && !holders.contains(&peer) {
-                    holders.push(peer);
+            // An old holder need be sent only what changes.
+            for &peer in old {
+                holders.extend((holders.len() < copies && all.is_apart(peer, &holders)).then_some(peer));
+            }
+            for must_be_apart in [true, false] {
+                let mut others = all.for_share(runner, index);
+                while holders.len() < copies
+                    && let Some(peer) = others.next()
+                {
+                    let fits =
+                        if must_be_apart { all.is_apart(peer, &holders) } else { !holders.contains(&peer) };
+                    holders.extend(fits.then_some(peer));
                 }
             }
             holders
@@ -263,7 +284,7 @@ mod tests {
 
     #[test]
     fn a_disk_that_lacks_the_end_of_the_undo_log_is_no_heir() {
-        let peers = [0, 1, 2].map(|machine| Peer { machine, boot: 0, disks: 0 });
+        let peers = [0, 1, 2].map(|machine| Peer { machine, ..Peer::default() });
         let checkpoint = Some(CheckpointId { attempt: 1, ..CheckpointId::default() });
         let holding = |records| Holding { checkpoint, era: 1, records, ..Holding::default() };
         let machines = Vec::from_iter(peers.into_iter().zip([2, 5, 5].map(holding)));

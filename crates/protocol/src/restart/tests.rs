@@ -41,7 +41,7 @@ struct World {
 
 impl World {
     fn boot(&mut self, machine: usize) {
-        let me = Peer { machine: machine as u16, boot: self.dice.u64(..), disks: 0 };
+        let me = Peer { machine: machine as u16, boot: self.dice.u64(..), ..Peer::default() };
         let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
         let holding = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
         let (born, wakes) = (self.now, self.now);

@@ -1,5 +1,6 @@
 //! What every node of a job agrees on from the start, and how a job ends.
 
+use super::racks::{Racks, Ring};
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::num::{NonZeroU16, NonZeroU64};
@@ -35,6 +36,25 @@ pub struct Job {
     pub cache: Option<u64>,
     /// Where the protocol changes its course. Only the simulator departs from the usual ones.
     pub limits: Limits,
+    /// Only what is encoded [`with_racks`] has them. They would not fit into a packet, and nothing on disk depends on them.
+    #[serde(skip)]
+    pub racks: Racks,
+}
+
+/// For `#[serde(with)]`: a job as its command tells it to wardens and nodes.
+pub mod with_racks {
+    use super::Job;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    /// Encodes it.
+    pub fn serialize<S: Serializer>(job: &Job, serializer: S) -> Result<S::Ok, S::Error> {
+        (job, &job.racks).serialize(serializer)
+    }
+
+    /// Decodes it.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Job, D::Error> {
+        Deserialize::deserialize(deserializer).map(|(job, racks)| Job { racks, ..job })
+    }
 }
 
 /// What a machine lacks of memory.
@@ -67,7 +87,17 @@ impl Job {
 
     /// Whether nodes with these settings can be in one job.
     pub fn agrees_with(&self, other: &Self) -> bool {
-        *self == Self { workers_per_node: self.workers_per_node, ..other.clone() }
+        *self == Self { workers_per_node: self.workers_per_node, racks: self.racks.clone(), ..other.clone() }
+    }
+
+    /// Its machines, for the placing of a shard's copies.
+    pub fn ring(&self) -> Ring {
+        Ring::new(self.machines.into(), self.racks.clone(), self.chain_length().into())
+    }
+
+    /// All its machines, in an order in which the racks take turns. Voters are the first few.
+    pub fn spread_machines(&self) -> Vec<Machine> {
+        self.ring().spread().into_iter().map(|place| Machine(place as u16)).collect()
     }
 
     /// The slot to which a place is dealt.

@@ -10,6 +10,7 @@ pub(crate) mod limits;
 pub(crate) mod news;
 mod node_ids;
 pub mod race;
+pub mod racks;
 pub(crate) mod shared;
 pub mod view;
 

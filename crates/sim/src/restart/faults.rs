@@ -7,6 +7,7 @@ use super::Twist;
 use super::fleet::{Event, Fleet, Input};
 use super::outages::Loss;
 use crate::{Dice, trace};
+use lockclock_protocol::Machine;
 use lockclock_protocol::restart::{Note, Order, Peer, Termination};
 use std::collections::BTreeSet;
 
@@ -24,6 +25,8 @@ pub enum Blow {
     /// Harm comes to this machine. The other is at the far end, if it is to one path.
     Strike(Harm, u16, u16),
     Boot(u16),
+    /// These machines die for good.
+    Crashes(Vec<u16>),
     /// A cut is over.
     Mend,
     Stall(Loss),
@@ -112,7 +115,10 @@ impl Aim {
 impl Fleet {
     /// A note is sent or arrives, and the next blow may have been waiting for that.
     pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
-        if matches!(self.plan.twist, Some(Twist::LoneCommit | Twist::SecondLoss | Twist::AfterReturn(_))) {
+        if matches!(
+            self.plan.twist,
+            Some(Twist::LoneCommit | Twist::SecondLoss | Twist::RackLoss | Twist::AfterReturn(_))
+        ) {
             return;
         }
         let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
@@ -143,6 +149,10 @@ impl Fleet {
                 self.lose_two_in_turn(note, number);
                 false
             }
+            Some(Twist::RackLoss) => {
+                self.lose_machine_and_rack(note, from, number);
+                false
+            }
             Some(Twist::AfterReturn(harm)) => {
                 self.strike_after_return(harm, note, number);
                 false
@@ -169,6 +179,23 @@ impl Fleet {
             }
             _ => {}
         }
+    }
+
+    fn lose_machine_and_rack(&mut self, note: &Note, from: Peer, number: u32) {
+        let lost = match (note, number, self.tally.faults) {
+            (Note::Order(Order::Pause), 0, 0) if self.judge.checked() > 0 => {
+                Vec::from([self.dice.index(12) as u16])
+            }
+            (Note::Order(Order::Go), 1, 1) => {
+                let rack = self.dice.pick(&[from.rack, 1, 2, 3]);
+                (0..12).filter(|&it| self.job().racks.of(Machine(it)) == rack).collect()
+            }
+            _ => return,
+        };
+        self.tally.faults += 1;
+        self.judge.see_harm(lost.iter().copied().collect());
+        self.disturbed = self.disturbed.max(self.now());
+        self.agenda.at(self.now(), Event::Blow(Blow::Crashes(lost)));
     }
 
     fn lose_two_in_turn(&mut self, note: &Note, number: u32) {
@@ -207,6 +234,11 @@ impl Fleet {
                 self.boot(machine);
             }
             Blow::Boot(_) => {}
+            Blow::Crashes(machines) => {
+                let living =
+                    machines.into_iter().filter_map(|it| Some(self.wardens[usize::from(it)].as_ref()?.me));
+                Vec::from_iter(living).into_iter().for_each(|it| self.crash(it));
+            }
             Blow::Mend => self.apply_cuts(),
             Blow::Stall(loss) => self.stall(loss),
             Blow::Strike(harm, one, other) => {

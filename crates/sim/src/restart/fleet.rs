@@ -152,7 +152,8 @@ impl Fleet {
 
     /// Starts a machine's warden.
     pub fn boot(&mut self, machine: u16) {
-        let me = Peer { machine, boot: self.dice.roll(0..=u32::MAX.into()), disks: 0 };
+        let rack = self.job().racks.of(Machine(machine));
+        let me = Peer { machine, boot: self.dice.roll(0..=u32::MAX.into()), disks: 0, rack };
         let saved = self.is_resuming.then(|| self.disks[usize::from(machine)].read());
         let pace = 1.0 + self.dice.pick(&[-1e-6, 0.0, 1e-6]) * self.plan.setup.weather.drift as f64;
         let (state, born) = (State::new(me, self.job(), saved), self.now());

@@ -23,6 +23,7 @@ use host::Machinery;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{Consistency, Ending, Mode, Regime};
 use lockclock_protocol::node::STRANDED_PATIENCE;
+use lockclock_protocol::racks::Racks;
 use lockclock_protocol::restart::Showing;
 use lockclock_protocol::restart::{self, Driver, Peer};
 use std::cell::RefCell;
@@ -52,6 +53,8 @@ pub enum Twist {
     LoneCommit,
     /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
     SecondLoss,
+    /// One of twelve machines in four racks crashes. Once the job has gone back, so does a whole rack.
+    RackLoss,
     /// One of three machines crashes and comes back as a spare. Then this harm comes to one of the two members.
     AfterReturn(Harm),
 }
@@ -169,6 +172,9 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
     }
     if twist == Some(Twist::SecondLoss) {
         (job.machines, job.copies) = (5, 2);
+    }
+    if twist == Some(Twist::RackLoss) {
+        (job.machines, job.nodes_per_host, job.copies, job.racks) = (12, 1, 2, Racks::equal(12, 4));
     }
     if matches!(twist, Some(Twist::Crowded(_))) {
         (job.machines, job.copies) = (4, 2);

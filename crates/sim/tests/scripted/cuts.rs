@@ -48,7 +48,7 @@ fn lay_out(story: &mut Story, chain: &[u16]) -> Places {
 /// The holder has stored an entry and counted it, in a section that is still open. The other has had both pages before.
 fn counted() -> (Story, Places) {
     let mut story = Story::new(7, 7);
-    let at = lay_out(&mut story, &[3, 4]);
+    let at = lay_out(&mut story, &[1, 4]);
     assert_eq!([at.counts[0].0, at.entry].map(|it| story.gets(OTHER, it)), [0, 0]);
     story.does(HOLDER, async move |t| {
         t.lock(at.mutex(HOLDER)).await;
@@ -239,7 +239,7 @@ pub fn nobody_goes_on_from_a_cut_that_the_registry_has_not_logged() {
 
 #[test]
 pub fn nobody_goes_on_before_the_change_is_in_its_page() {
-    let (mut story, read, _) = cut_without(|_, _| vec![3]);
+    let (mut story, read, _) = cut_without(|_, _| vec![1]);
     story.world.mend();
     assert_eq!(story.finishes(read), 1);
 }

@@ -124,17 +124,17 @@ fn thirteen_of_sixteen_machines_die_one_after_another() {
 
 #[test]
 fn losing_both_copies_stops_the_job_and_a_third_copy_saves_it() {
-    for copies in [2, 3] {
+    for (copies, backup) in [(2, 4), (3, 3)] {
         let mut story = Story::with(6, 6, |setup| setup.job.copies = copies);
-        let x = story.page_at(&[1, 2]);
-        let lock = story.lock_at(&[1, 2], x);
+        let x = story.page_at(&[1, backup]);
+        let lock = story.lock_at(&[1, backup], x);
         story.writes(0, lock, x, 1);
         story.crash(1);
-        story.crash(2);
+        story.crash(backup);
         if copies == 2 {
-            assert!(story.stops().contains("machines [1, 2]"));
+            assert!(story.stops().contains("machines [1, 4]"));
         } else {
-            assert_eq!(story.reads(3, lock, x), 1);
+            assert_eq!(story.reads(2, lock, x), 1);
         }
     }
 }

@@ -25,6 +25,7 @@ mod overwrites;
 mod planted_bugs;
 mod promises;
 mod races;
+mod racks;
 mod restarts;
 mod seats;
 mod sharing;

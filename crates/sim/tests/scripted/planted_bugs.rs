@@ -30,6 +30,7 @@ use crate::overtaking::*;
 use crate::overwrites::*;
 use crate::promises::*;
 use crate::races::*;
+use crate::racks::*;
 use crate::restarts::*;
 use crate::seats::*;
 use crate::sharing::*;
@@ -167,6 +168,11 @@ catches! {
     lost_recall: RecallMissesMovedPage by a_recall_that_finds_the_page_gone_is_sent_again_to_its_heir,
     swept_token: TokenForgottenDirty by a_sweep_keeps_a_token_that_was_used_while_it_waited,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
+    copies_in_one_rack: CopiesShareRack by the_loss_of_any_rack_loses_no_saved_write,
+    voters_in_one_rack: VotersShareRack by the_loss_of_any_rack_loses_no_saved_write saying "waited in vain",
+    repair_in_one_rack: RepairIgnoresRacks by nor_does_that_of_a_second_once_the_first_is_back,
+    voters_left_in_one_rack: VotersStayInOneRack by nor_does_that_of_a_second_once_the_first_is_back saying "waited in vain",
+    holders_in_one_rack: HoldersShareRack by a_job_goes_back_after_the_loss_of_a_machine_and_then_of_a_rack,
     crowded_runner: RunnersRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     crowded_spare: SparesRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",

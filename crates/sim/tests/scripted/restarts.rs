@@ -100,7 +100,7 @@ pub fn a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish()
 }
 
 /// Each thread keeps rewriting a page of its own, and a few that it has written once.
-fn writers(t: Thread) -> Task {
+pub fn writers(t: Thread) -> Task {
     let write = |own: u64| {
         async move |t: &Thread, round| {
             t.set(word(own), round).await;

@@ -73,6 +73,7 @@ impl Story {
             memory: 1 << 36,
             cache: None,
             limits: lockclock_protocol::Limits { neighbourhood_bits: 0, ..Default::default() },
+            racks: Default::default(),
         };
         Setup {
             job,

@@ -254,7 +254,7 @@ mod tests {
 
     /// As on a machine with these disks, after the loss of one with disks 0.
     fn awaits_any(log: &UndoLog, disks: u64) -> bool {
-        let me = Peer { machine: 1, boot: 0, disks };
+        let me = Peer { machine: 1, boot: 0, disks, rack: 0 };
         in_the_way(log, CheckpointId::default(), me, &[me]).iter().any(|it| it.remains(me))
     }
 
@@ -310,7 +310,7 @@ mod tests {
         log.add(CheckpointId::default(), record.into_iter().collect());
         flock(&own, FlockOperation::LockShared).unwrap();
         assert!(awaits_any(&log, 0) && !awaits_any(&log, 1));
-        let me = Peer { machine: 1, boot: 0, disks: 1 };
+        let me = Peer { machine: 1, boot: 0, disks: 1, rack: 0 };
         assert!(matches!(in_doubt(&log, me, &[me])[..], [Record::MayBeKept(_)]));
         let place = Place { disks: None, path: own.path().canonicalize().unwrap().into() };
         log.add(CheckpointId::default(), vec![Record::Name(place, Was::Nothing)]);

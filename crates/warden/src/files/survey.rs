@@ -319,7 +319,7 @@ mod tests {
     #[test]
     fn the_marker_of_a_machine_that_died_is_removed_by_the_next_survey() {
         let folder = tempfile::tempdir().unwrap();
-        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
+        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into(), rack: 0 });
         let made = |disks| {
             Record::Name(Place { disks: Some(disks), path: folder.path().join("log").into() }, Was::Nothing)
         };
@@ -334,7 +334,7 @@ mod tests {
 
     #[test]
     fn a_file_that_another_machine_is_to_put_back_need_not_have_its_old_length_yet() {
-        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into() });
+        let peers = [0, 1].map(|machine| Peer { machine, boot: 0, disks: machine.into(), rack: 0 });
         let place = |disks| Place { disks: Some(disks), path: "/shared/log".into() };
         let mut heritage = Heritage::default();
         heritage.manifest.files.insert(place(0), Length { bytes: 6, is_own: true, version: None });

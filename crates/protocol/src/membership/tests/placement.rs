@@ -62,12 +62,13 @@ fn lost(view: &View) -> usize {
 }
 
 #[test]
-fn the_first_view_is_even_and_spreads_a_machines_backups_widely() {
+fn the_first_view_is_even_and_has_a_machines_backups_on_three_others_far_away() {
     let job = job(64, 4, 2);
     let view = View::first(&job);
     assert_eq!((spread(&view, 0), spread(&view, 1)), ((8, 8), (8, 8)));
     let led = view.chains.iter().filter(|chain| job.machine_of_node(chain.copies[0].node) == Machine(5));
-    assert_eq!(led.map(|chain| job.machine_of_node(chain.copies[1].node)).collect::<BTreeSet<_>>().len(), 32);
+    let backups = BTreeSet::from_iter(led.map(|chain| job.machine_of_node(chain.copies[1].node)));
+    assert_eq!(backups, [36, 37, 38].map(Machine).into());
 }
 
 #[test]
@@ -94,7 +95,12 @@ fn a_machine_that_returns_gets_its_share_again() {
         repair(&mut configuration);
         for position in 0..2 {
             let (fewest, most) = spread(configuration.view(), position);
-            assert!(fewest + 2 >= share && most <= share + 2, "{machines}: {fewest}..{most} of {share}");
+            // Of eight machines, the middle one of the dead one's partners is too near the other two to back them.
+            let slack = if position == 0 { 2 } else { 3 };
+            assert!(fewest + slack >= share && most <= share + 2, "{machines}: {fewest}..{most} of {share}");
+            let (job, chains) = (configuration.job(), &configuration.view().chains);
+            let own = chains.iter().filter(|it| job.machine_of_node(it.copies[position].node) == Machine(1));
+            assert!(own.count() >= (share - 2) * usize::from(per_host));
         }
     }
 }
