@@ -39,6 +39,23 @@ impl PageDiff {
         Self::of_one_write(mask, values, stamp)
     }
 
+    /// The same for a part of the page, which begins at `offset`.
+    pub fn diff_of_part(offset: usize, twin: &[u8], now: &[u8], stamp: Stamp) -> Self {
+        let lines = lines_of(&(offset..offset + now.len()));
+        let in_lines = |bytes: &[u8]| {
+            let mut values = Values::blank(lines.clone());
+            values.lines.as_flattened_mut()[offset % LINE_SIZE..][..bytes.len()].copy_from_slice(bytes);
+            values
+        };
+        let (mut changed, mut bits) = (in_lines(twin), [0; LINES]);
+        line::take_differences(&mut changed.lines, &in_lines(now).lines, &mut bits[..lines.len()]);
+        let mask = Mask::new(lines.start, &bits[..lines.len()]);
+        let mut values = Values::blank(mask.span());
+        let skipped = mask.span().start.saturating_sub(lines.start);
+        values.lines.copy_from_slice(&changed.lines[skipped..][..mask.span().len()]);
+        Self::of_one_write(mask, values, stamp)
+    }
+
     /// The length of [`Self::diff`].
     pub fn len_of_diff(twin: &PageBytes, now: &PageBytes) -> usize {
         line::count(&line::differences(twin, now))

@@ -123,6 +123,15 @@ proptest! {
     }
 
     #[test]
+    fn a_part_is_compared_as_its_page_is(pair in diff(), start in 0..PAGE_SIZE, length in 0..PAGE_SIZE) {
+        let (twin, now, part) = ([0; PAGE_SIZE], pair.diff.page(), start..PAGE_SIZE.min(start + length));
+        let mut only_part = twin;
+        only_part[part.clone()].copy_from_slice(&now[part.clone()]);
+        let diff = PageDiff::diff_of_part(start, &twin[part.clone()], &now[part], Stamp(1));
+        prop_assert_eq!(diff, PageDiff::diff(&twin, &only_part, Stamp(1)));
+    }
+
+    #[test]
     fn written_bytes_all_count(offset in 0..=PAGE_SIZE, mut bytes in vec(0..2_u8, 0..PAGE_SIZE), stamp in stamp()) {
         bytes.truncate(PAGE_SIZE - offset);
         let model = (offset..).zip(bytes.iter().map(|&value| Byte { value, stamp, clock: Clock::ZERO })).collect();

@@ -68,6 +68,18 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// The same with signals blocked, between two of the program's instructions. It serves nothing that has been put off.
+pub(super) fn unnoticed<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: as above.
+    let errno = unsafe { Cell::from_mut(&mut *libc::__errno_location()) };
+    let (kept, was_inside) = (errno.get(), inside());
+    set_inside(true);
+    let result = work();
+    set_inside(was_inside);
+    errno.set(kept);
+    result
+}
+
 /// Runs `work`, which may make calls and touch shared memory, as one step: the program's signal handlers wait until
 /// it ends. So that they do not wait for long, a signal soon ends a `Call::Wait`, as if its time were up.
 pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {

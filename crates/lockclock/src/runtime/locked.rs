@@ -4,7 +4,7 @@
 //! file. So [`at`] takes no lock and little stack, and the runtime must run none while it has faults blocked. Each of those traps only once.
 
 use super::emulator::GENERAL;
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 use libc::{REG_RIP, c_int, c_void, dl_phdr_info, ucontext_t};
 use lockclock_marking::class::RUST_CODE;
 use lockclock_marking::policy::Policy;
@@ -57,9 +57,9 @@ impl Trap {
 
 /// Whether it changes memory atomically. The runtime opens a page for the kernel by an `or` of zero, which does not.
 pub(super) fn is_update(instruction: &Instruction) -> bool {
-    let mnemonic = instruction.mnemonic();
-    (instruction.has_lock_prefix() || mnemonic == Mnemonic::Xchg && instruction.op0_kind() == OpKind::Memory)
-        && !(mnemonic == Mnemonic::Or && instruction.try_immediate(1).is_ok_and(|value| value == 0))
+    super::operands::is_locked(instruction)
+        && !(instruction.mnemonic() == Mnemonic::Or
+            && instruction.try_immediate(1).is_ok_and(|value| value == 0))
 }
 
 /// The trap at which a thread stands, if it is one of these.

@@ -208,9 +208,7 @@ impl<'a> Run<'a> {
             .iter()
             .all(|&it| self.known.is_readable(it))
             .then(|| operands::decode(address))?;
-        let is_exchange =
-            instruction.mnemonic() == Mnemonic::Xchg && instruction.op0_kind() == OpKind::Memory;
-        (!instruction.has_lock_prefix() && !is_exchange).then_some(instruction)
+        (!operands::is_locked(&instruction)).then_some(instruction)
     }
 }
 

@@ -111,8 +111,8 @@ impl Marks {
 
     fn state_in(&mut self, call: &Call) -> State {
         match call {
-            Call::Touch { address, access: Access::Read } => State::ReadFault(address.0),
-            Call::Touch { address, access: Access::Write } => State::WriteFault(address.0),
+            Call::Touch { address, access: Access::Read, .. } => State::ReadFault(address.0),
+            Call::Touch { address, access: Access::Write, .. } => State::WriteFault(address.0),
             Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
             Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
             Call::Wait { cond, .. } | Call::Enqueue { cond, .. } => {

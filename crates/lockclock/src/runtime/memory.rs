@@ -199,6 +199,10 @@ impl Memory for SharedMemory {
         unsafe { self.pages.install(first, pages) }
     }
 
+    fn note_stored(&mut self, page: Page) {
+        self.tally.iter_mut().for_each(|tally| tally.since_checkpoint.add_run(page..page.next()));
+    }
+
     fn bytes(&self, page: Page) -> &PageBytes {
         self.seal(page);
         unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) }

@@ -2,13 +2,14 @@
 
 use super::emulator::GENERAL;
 use iced_x86::{
-    Decoder, DecoderError, DecoderOptions, Instruction, InstructionInfoFactory, OpAccess, Register,
-    UsedMemory,
+    Decoder, DecoderError, DecoderOptions, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind,
+    Register, UsedMemory,
 };
 use libc::ucontext_t;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::Access;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 pub(super) const LONGEST_INSTRUCTION: usize = 15;
 /// In what `xsave` stores: the word that says which parts are not all zeroes, and the part with the mask registers.
@@ -63,6 +64,42 @@ pub(super) fn decode(address: usize) -> Instruction {
     }
 }
 
+/// Whether it changes memory atomically.
+pub(super) fn is_locked(instruction: &Instruction) -> bool {
+    instruction.has_lock_prefix()
+        || instruction.mnemonic() == Mnemonic::Xchg && instruction.op_kinds().any(|it| it == OpKind::Memory)
+}
+
+/// For the masked moves and comparisons by which libc ends a short string: the bytes from the first to the last that they use.
+pub(super) fn within_mask(instruction: &Instruction, context: &ucontext_t) -> Option<Range<usize>> {
+    use Mnemonic::*;
+    let mut factory = InstructionInfoFactory::new();
+    let (true, [operand]) = (instruction.has_op_mask(), factory.info(instruction).used_memory()) else {
+        return None;
+    };
+    let is_by_element = matches!(
+        instruction.mnemonic(),
+        Vmovdqu8
+            | Vmovdqu16
+            | Vmovdqu32
+            | Vmovdqu64
+            | Vmovups
+            | Vmovupd
+            | Vpcmpb
+            | Vpcmpub
+            | Vpcmpeqb
+            | Vpcmpd
+            | Vpcmpeqd
+    );
+    let ranges = ranges_of(instruction, operand, context).filter(|_| is_by_element)?;
+    Some(
+        ranges
+            .first()
+            .zip(ranges.last())
+            .map_or(0..0, |(first, last)| first.start.0 as usize..last.end.0 as usize),
+    )
+}
+
 /// A store whose mask is in a vector counts as a load, and is then found by comparing.
 fn access_of(instruction: &Instruction, operand: &UsedMemory) -> Access {
     match operand.access() {
@@ -100,7 +137,10 @@ fn ranges_of(
 
 fn mask_register(number: usize, context: &ucontext_t) -> u64 {
     let area = context.uc_mcontext.fpregs.cast::<u64>();
-    let offset = std::arch::x86_64::__cpuid_count(0xD, MASKS_PART).ebx as usize;
+    // Asking takes tens of microseconds in a virtual machine.
+    static OFFSET: LazyLock<usize> =
+        LazyLock::new(|| std::arch::x86_64::__cpuid_count(0xD, MASKS_PART).ebx as usize);
+    let offset = *OFFSET;
     // SAFETY: a processor that has mask registers has `xsave`, whose whole area the kernel gives to a handler.
     unsafe {
         let is_in_use = area.byte_add(PARTS_IN_USE).read() >> MASKS_PART & 1 == 1;

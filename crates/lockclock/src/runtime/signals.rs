@@ -201,6 +201,7 @@ pub fn keep_sigsys() -> io::Result<()> {
 pub fn pass_on_sigsys(info: &siginfo_t, context: &mut libc::ucontext_t) {
     let (info, context) = (std::ptr::from_ref(info).cast_mut(), std::ptr::from_mut(context).cast());
     if inside()
+        || super::windows::are_in_use()
         || !run_handler(libc::SIGSYS, info, context) && action_of(libc::SIGSYS).sa_sigaction == SIG_DFL
     {
         die(libc::SIGSYS);
@@ -702,7 +703,7 @@ pub(super) fn is_unsafe_handler() -> bool {
 /// Does with a `SIGSEGV` or `SIGBUS` what would have been done without the runtime.
 pub(super) fn pass_on_fault(signal: c_int, info: &mut siginfo_t, context: *mut c_void) {
     let was_sent = info.si_code <= 0;
-    if !inside()
+    if !(inside() || super::windows::are_in_use())
         && (run_handler(signal, info, context) || was_sent && action_of(signal).sa_sigaction == SIG_IGN)
     {
         return;

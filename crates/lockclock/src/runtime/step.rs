@@ -6,11 +6,12 @@
 
 use super::fatal::warn;
 use super::inside::privately;
+use super::mask::{AWAITABLE, set_mask, signal_call};
 use super::space::is_shared;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::waiting::{BEFORE_WAITING, WAITS};
 use super::{borrowing, calls, census, lookahead, operands, probe};
-use libc::{REG_EFL, SIGBUS, SIGSEGV, SIGSYS, SIGTRAP, c_int, c_long, ucontext_t};
+use libc::{REG_EFL, SIGSEGV, SIGTRAP, ucontext_t};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Access, Call};
 use lockclock_protocol::job::Mode;
@@ -25,7 +26,6 @@ use std::time::Duration;
 /// An inner section with so many steps has lost seconds, and is named.
 const CRAWL: u64 = 500_000;
 const TRAP_FLAG: i64 = 1 << 8;
-const BLOCKED: u64 = !(bit(SIGSEGV) | bit(SIGBUS) | bit(SIGSYS) | bit(SIGTRAP));
 
 /// The kernel's form of a signal's action.
 type Action = [usize; 4];
@@ -38,8 +38,9 @@ thread_local! {
     static BEFORE: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
-const fn bit(signal: c_int) -> u64 {
-    1 << (signal - 1)
+/// Whether a thread is to trap after its next instruction, for a step or for a debugger.
+pub(super) fn is_stepped(context: &ucontext_t) -> bool {
+    context.uc_mcontext.gregs[REG_EFL as usize] & TRAP_FLAG != 0
 }
 
 /// Has the instruction that has faulted at `address` run once it may, and then trap. Or else it is to fault again, and begin anew.
@@ -53,8 +54,8 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     let is_last_resort = census::may_be_several() && WAITS.get();
     if is_held_back && is_last_resort && BEFORE.get().is_some() {
         end(context);
-        // SAFETY: the mask is whole. It is the one that this handler has outside a step.
-        unsafe { signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, mask_of(context), null_mut()) };
+        // It is the one that this handler has outside a step.
+        set_mask(*mask_of(context));
     }
     if is_held_back && BEFORE.get().is_none() {
         BEFORE_WAITING.get().inspect(|prepare| prepare(&|| would_wait(&ranges)));
@@ -81,10 +82,9 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     if BEFORE.get().is_some() {
         return;
     }
-    // SAFETY: the mask is whole.
-    unsafe { signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &BLOCKED, null_mut()) };
+    set_mask(AWAITABLE);
     borrow_signal();
-    BEFORE.set(Some(std::mem::replace(mask_of(context), BLOCKED)));
+    BEFORE.set(Some(std::mem::replace(mask_of(context), AWAITABLE)));
     context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG;
 }
 
@@ -173,26 +173,4 @@ fn return_signal() {
 fn mask_of(context: &mut ucontext_t) -> &mut u64 {
     // SAFETY: the kernel's mask is the first word of libc's.
     unsafe { &mut *std::ptr::from_mut(&mut context.uc_sigmask).cast() }
-}
-
-/// Sets and reads a mask or an action without libc, whose system calls a threads program traps.
-///
-/// # Safety
-/// The pointers must be null, or good for that call.
-unsafe fn signal_call<T>(number: c_long, what: c_int, new: *const T, old: *mut T) {
-    let result: c_long;
-    // SAFETY: the caller's promise.
-    unsafe {
-        std::arch::asm!(
-            "syscall",
-            inlateout("rax") number => result,
-            in("rdi") c_long::from(what),
-            in("rsi") new,
-            in("rdx") old,
-            in("r10") size_of::<u64>(),
-            lateout("rcx") _,
-            lateout("r11") _,
-        );
-    }
-    assert_eq!(result, 0, "a thread may set its mask, and the action of a signal that can be caught");
 }

@@ -27,8 +27,7 @@ pub fn find() -> RangeMap<usize, MprotectFlags> {
         stop(format_args!("cannot read /proc/self/maps ({error}) to find generated code; give --trust jit"))
     });
     let mut found: RangeMap<_, _> = String::from_utf8_lossy(&maps).lines().filter_map(executable).collect();
-    let (objects, emulators) =
-        (image::objects(), runtime::emulators_page().map(|page| page..page + PAGE_SIZE));
+    let (objects, emulators) = (image::objects(), runtime::emulators_pages());
     let known = objects.iter().flat_map(image::Object::code).chain(emulators).chain(detours::pages());
     known.filter(|code| !code.is_empty()).for_each(|code| found.remove(files::pages_of(code)));
     found

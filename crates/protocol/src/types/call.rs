@@ -15,6 +15,8 @@ pub enum Call {
         address: Address,
         /// What it needed. A fault on a page that is present counts as a write.
         access: Access,
+        /// Whether [`Answer::Windowed`] would do.
+        takes_window: bool,
     },
     /// Follows [`Answer::Watched`]: one instruction is about to use just these bytes, each range within a page. Waits while
     /// another worker holds any of them back. Their pages can then be touched, until the next call of another kind.
@@ -262,6 +264,8 @@ pub enum Answer {
     Watched,
     /// What [`Call::Handed`] has asked.
     Handed(Handed),
+    /// The page that was touched is still absent, and the byte lies in one of the worker's [windows](crate::worker::Worker::windows).
+    Windowed,
     /// The messages between nodes that have led here, one after another, since the worker last asked.
     Hops(u32),
 }
@@ -362,6 +366,9 @@ pub trait Memory {
 
     /// Has a store to a copy fault, or no longer. A new copy is not guarded.
     fn guard(&mut self, page: Page, is_guarded: bool);
+
+    /// Learns that the program has stored to a page that is absent.
+    fn note_stored(&mut self, page: Page);
 
     /// The contents of a copy.
     fn bytes(&self, page: Page) -> &PageBytes;

@@ -96,6 +96,7 @@ impl Worker {
     /// Goes on with such a call, in place of beginning one.
     pub fn take_up(&mut self, adjourned: Adjourned, memory: &mut impl Memory) {
         assert!(self.outcome.is_none(), "a worker makes one call at a time");
+        self.windows.close_all();
         self.end_pass(memory);
         Adjourned { steps: self.steps, outcome: self.outcome, deadline_passed: self.deadline_passed } =
             adjourned;
@@ -146,7 +147,9 @@ impl Worker {
             });
         }
         if let Some(address) = address {
-            self.steps.push_front(Step::Send(Request::Fetch { address, access: Access::Read }.into()));
+            self.steps.push_front(Step::Send(
+                Request::Fetch { address, access: Access::Read, takes_window: false }.into(),
+            ));
         } else {
             let (steps, outcome) = (std::mem::take(&mut self.steps), self.outcome.take());
             self.adjourned = Some(Adjourned { steps, outcome, deadline_passed: self.deadline_passed });

@@ -144,7 +144,7 @@ impl Worker {
             _ if self.copies.has(page) => None,
             Some(oldest) => Some(Request::Sift(page, oldest)),
             None if self.mappings.allows(page, Access::Read) => None,
-            None => Some(Request::Fetch { address, access: Access::Read }),
+            None => Some(Request::Fetch { address, access: Access::Read, takes_window: false }),
         }
     }
 

@@ -204,6 +204,10 @@ impl Memory for Pages {
         }
     }
 
+    fn note_stored(&mut self, page: Page) {
+        self.written.since_checkpoint.add_run(page..page.next());
+    }
+
     fn bytes(&self, page: Page) -> &PageBytes {
         let Some(Present::Copy(bytes)) = self.present.get(&page) else { panic!("{page:?} is no copy") };
         bytes

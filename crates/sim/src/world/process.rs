@@ -11,7 +11,7 @@ use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome};
 use lockclock_protocol::job::Exit;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart::{barrier_of, doubles_of, note_pass};
-use lockclock_protocol::worker::Worker;
+use lockclock_protocol::worker::{Window, Worker};
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -384,6 +384,9 @@ impl World {
             State::Faulting(access, faults) if outcome == Ok(Answer::Watched) => {
                 self.watch(id, access, faults)
             }
+            State::Faulting(access, faults) if outcome == Ok(Answer::Windowed) => {
+                self.access_window(id, access, faults)
+            }
             State::Watching(access, faults) | State::Borrowing(access, faults) if outcome.is_err() => {
                 self.give_up_race(id, access, faults)
             }
@@ -485,52 +488,73 @@ impl World {
     }
 
     pub(super) fn access(&mut self, id: WorkerId, step: Step, faults: u32) {
-        assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
         let (Range { start: at, .. }, needed) = bytes_of(&step);
-        let process = self.processes.get_mut(&id).expect("the worker was started");
-        let mut page = match process.memory.reach(at.page(), needed) {
+        let mut page = match self.process(id).memory.reach(at.page(), needed) {
             Ok(page) => page,
-            Err(access) => {
-                return self.begin(
-                    id,
-                    Call::Touch { address: at, access },
-                    State::Faulting(step, faults + 1),
-                );
-            }
+            Err(access) => return self.fault(id, step, access, true, faults),
         };
-        let bytes = &mut page[at.offset()..];
-        let mut oracle = self.oracle.borrow_mut();
+        self.use_bytes(id, &step, &mut page[at.offset()..]);
+        let process = self.process(id);
+        if needed == Access::Write {
+            process.memory.put_back(at.page(), &page);
+        }
+        process.worker.begin(Call::Watched, &mut process.memory);
+        // A worker that has overwritten held-back bytes now takes all its unlocked writes to the image, and may lack their pages.
+        let Some(outcome) = process.worker.poll_outcome() else {
+            process.state = State::Overwriting(at.page());
+            return self.follow_up(id);
+        };
+        outcome.expect("it is never refused");
+        self.agenda.after(Duration::ZERO, Event::Resume(id));
+    }
+
+    fn fault(&mut self, id: WorkerId, step: Step, access: Access, takes_window: bool, faults: u32) {
+        assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
+        let touch = Call::Touch { address: bytes_of(&step).0.start, access, takes_window };
+        self.begin(id, touch, State::Faulting(step, faults + 1));
+    }
+
+    /// Makes an access in a window, or asks for the whole page if it does not fit there.
+    fn access_window(&mut self, id: WorkerId, step: Step, faults: u32) {
+        let (range, needed) = bytes_of(&step);
+        let has = |it: &Window| it.addresses().start <= range.start && range.end <= it.addresses().end;
+        let Some(index) = self.process(id).worker.windows().0.iter().position(has) else {
+            return self.fault(id, step, needed, false, faults);
+        };
+        let window = &mut self.process(id).worker.windows().0[index];
+        let (offset, mut bytes) =
+            ((range.start.0 - window.addresses().start.0) as usize, window.bytes().to_vec());
+        self.use_bytes(id, &step, &mut bytes[offset..]);
+        let Process { worker, memory, .. } = self.process(id);
+        worker.windows().0[index].bytes().copy_from_slice(&bytes);
+        worker.bind_windows(memory);
+        self.agenda.after(Duration::ZERO, Event::Resume(id));
+    }
+
+    /// Makes an access, whose bytes begin these.
+    fn use_bytes(&mut self, id: WorkerId, step: &Step, bytes: &mut [u8]) {
+        let (Range { start: at, .. }, needed) = bytes_of(step);
+        let (process, mut oracle) = (&self.processes[&id], self.oracle.borrow_mut());
         oracle.touch(id, at.page(), needed);
-        match step {
+        match *step {
             // The oracle has seen this store before.
-            Step::Store(_, values) if process.pause.phase == Phase::Reviving => {
-                bytes[..values.len()].copy_from_slice(&values);
-                process.memory.put_back(at.page(), &page);
+            Step::Store(_, ref values) if process.pause.phase == Phase::Reviving => {
+                bytes[..values.len()].copy_from_slice(values);
             }
             Step::Load(_, length) => {
                 tracing::info!("loads {}", trace::Bytes(at, &bytes[..length]));
                 oracle.load(id, at, &bytes[..length]);
                 process.thread.mailbox.loaded.set(bytes[..length].to_vec());
             }
-            Step::Store(_, values) => {
+            Step::Store(_, ref values) => {
                 let targets = bytes.iter_mut().zip((at.0..).map(Address)).zip(values.iter().copied());
                 targets
                     .filter(|&((_, at), value)| oracle.store(id, at, value))
                     .for_each(|((byte, _), value)| *byte = value);
                 tracing::info!("stores {}", trace::Bytes(at, &bytes[..values.len()]));
-                process.memory.put_back(at.page(), &page);
             }
             _ => {}
         }
-        process.worker.begin(Call::Watched, &mut process.memory);
-        // A worker that has overwritten held-back bytes now takes all its unlocked writes to the image, and may lack their pages.
-        let Some(outcome) = process.worker.poll_outcome() else {
-            drop(oracle);
-            process.state = State::Overwriting(at.page());
-            return self.follow_up(id);
-        };
-        outcome.expect("it is never refused");
-        self.agenda.after(Duration::ZERO, Event::Resume(id));
     }
 }
 

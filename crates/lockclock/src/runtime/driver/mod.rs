@@ -15,6 +15,7 @@ pub use rejoin::take_line;
 use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
+use super::windows::Stretches;
 use super::{census, hints, inside, waiting};
 use lockclock_memory::PageMap;
 use lockclock_protocol::LockId;
@@ -75,6 +76,7 @@ pub(super) struct Driver {
     marks: Option<Marks>,
     /// What the node has been told of shared memory. The node of a job that has gone back is told again.
     labels: Labels,
+    stretches: Stretches,
 }
 
 struct Current {
@@ -145,6 +147,7 @@ impl Driver {
             spinner: Spinner::default(),
             marks,
             labels: Labels::default(),
+            stretches: Stretches::default(),
         }
     }
 
@@ -169,6 +172,11 @@ impl Driver {
     /// The page logic with its memory, unless a call is in progress.
     pub fn between_calls(&mut self) -> Option<(&mut Worker, &mut SharedMemory)> {
         self.current.is_none().then_some((&mut self.worker, &mut self.memory))
+    }
+
+    /// The same, with the code that has been translated for its windows.
+    pub fn for_windows(&mut self) -> Option<(&mut Worker, &mut SharedMemory, &mut Stretches)> {
+        self.current.is_none().then_some((&mut self.worker, &mut self.memory, &mut self.stretches))
     }
 
     /// Tells whether some worker may have left a lock behind.
@@ -331,13 +339,13 @@ impl Driver {
                     }
                     self.wait_behind();
                 }
-                Turn::Waiting(Call::Touch { address, access }, _) if self.may_interpose(access) => {
-                    match self.interpose(Call::Touch { address, access }) {
+                Turn::Waiting(Call::Touch { address, access, .. }, _) if self.may_interpose(access) => {
+                    match self.interpose(Call::Touch { address, access, takes_window: false }) {
                         Some(outcome) => return Progress::Done(outcome),
                         None => continue,
                     }
                 }
-                Turn::Waiting(Call::Touch { address, access }, _)
+                Turn::Waiting(Call::Touch { address, access, .. }, _)
                     if !census::are_several()
                         && self.worker.touch_while_blocked(address, access, &mut self.memory) =>
                 {

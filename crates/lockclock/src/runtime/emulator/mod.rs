@@ -7,10 +7,12 @@
 //! nothing but ordinary registers and one operand in memory, and cannot fault there. All else is refused.
 
 mod registers;
+mod room;
 
-pub(super) use registers::{GENERAL, Registers};
+pub(super) use registers::{FLAGS, GENERAL, Registers, vector_parts};
+pub(super) use room::room_for_stretches;
 
-pub use registers::emulators_page;
+pub use room::emulators_pages;
 
 use iced_x86::Register::{RAX, RBP, RCX, RDI, RSI, RSP};
 use iced_x86::{
@@ -22,9 +24,40 @@ use registers::Line;
 const FEATURES: &[CpuidFeature] = {
     use CpuidFeature::*;
     &[
-        INTEL8086, INTEL186, INTEL386, INTEL486, X64, CMOV, CX8, CMPXCHG16B, MOVBE, POPCNT, LZCNT, BMI1,
-        BMI2, ADX, FPU, FPU387, SSE, SSE2, SSE3, SSSE3, SSE4_1, SSE4_2, AVX, AVX2, FMA, F16C, AVX512F,
-        AVX512VL, AVX512BW, AVX512DQ, HLE_or_RTM,
+        INTEL8086,
+        INTEL186,
+        INTEL386,
+        INTEL486,
+        X64,
+        CMOV,
+        CX8,
+        CMPXCHG16B,
+        MOVBE,
+        POPCNT,
+        LZCNT,
+        BMI1,
+        BMI2,
+        ADX,
+        FPU,
+        FPU387,
+        SSE,
+        SSE2,
+        SSE3,
+        SSSE3,
+        SSE4_1,
+        SSE4_2,
+        AVX,
+        AVX2,
+        FMA,
+        F16C,
+        AVX512F,
+        AVX512VL,
+        AVX512BW,
+        AVX512DQ,
+        AVX512CD,
+        AVX512_VBMI,
+        AVX512_VPOPCNTDQ,
+        HLE_or_RTM,
     ]
 };
 /// Those among them that can fault, that order memory, or whose operand is not simply the bytes that it names.
@@ -49,11 +82,11 @@ const REFUSED: &[Mnemonic] = {
     ]
 };
 /// The registers that can stand in for another. Those that need no prefix come first, since `ah` and its kind allow none.
-const SPARES: [Register; 8] = {
+pub(super) const SPARES: [Register; 8] = {
     use Register::*;
     [RSI, RDI, RBX, RCX, RDX, RAX, R8, R9]
 };
-const DIRECTION_FLAG: u64 = 1 << 10;
+pub(super) const DIRECTION_FLAG: u64 = 1 << 10;
 
 /// The memory that instructions find.
 pub(super) trait Bus {
@@ -66,8 +99,7 @@ pub(super) trait Bus {
 pub(super) fn run(instruction: &Instruction, registers: &mut Registers, bus: &mut impl Bus) -> Option<()> {
     registers.next = instruction.next_ip();
     match (instruction.mnemonic(), instruction.code()) {
-        (Mnemonic::Nop | Mnemonic::Endbr64, _) => {}
-        (Mnemonic::Prefetcht0 | Mnemonic::Prefetcht1 | Mnemonic::Prefetcht2 | Mnemonic::Prefetchnta, _) => {}
+        _ if is_hint(instruction) => {}
         (_, Code::Lea_r64_m | Code::Lea_r32_m) => {
             let unused = 64 - 8 * instruction.op0_register().size();
             let address = instruction
@@ -103,6 +135,25 @@ pub(super) fn run(instruction: &Instruction, registers: &mut Registers, bus: &mu
         _ => run_again(instruction, registers, bus)?,
     }
     Some(())
+}
+
+/// Whether it does nothing that a program could tell.
+pub(super) fn is_hint(instruction: &Instruction) -> bool {
+    use Mnemonic::*;
+    matches!(
+        instruction.mnemonic(),
+        Nop | Endbr64 | Prefetcht0 | Prefetcht1 | Prefetcht2 | Prefetchnta | Prefetchw
+    )
+}
+
+/// Has an instruction find its operand at the address in `pointer`.
+pub(super) fn point_at(instruction: &mut Instruction, pointer: Register) {
+    instruction.set_segment_prefix(Register::None);
+    instruction.set_memory_base(pointer);
+    instruction.set_memory_index(Register::None);
+    instruction.set_memory_index_scale(1);
+    instruction.set_memory_displ_size(0);
+    instruction.set_memory_displacement64(0);
 }
 
 fn holds(condition: ConditionCode, flags: u64) -> bool {
@@ -199,7 +250,7 @@ fn move_element(instruction: &Instruction, registers: &mut Registers, bus: &mut 
 }
 
 /// Whether the processor may be given this instruction, once its operand is in a buffer.
-fn is_harmless(instruction: &Instruction, info: &InstructionInfo) -> bool {
+pub(super) fn is_harmless(instruction: &Instruction, info: &InstructionInfo) -> bool {
     let is_ordinary = |it: Register| it.is_gpr() || it.is_vector_register() || it.is_k() || it.is_st();
     let names = |kind| instruction.op_kinds().any(|it| it == kind);
     let has_bit_index =
@@ -238,12 +289,7 @@ fn run_again(original: &Instruction, registers: &mut Registers, bus: &mut impl B
             _ => {}
         }
     }
-    instruction.set_segment_prefix(Register::None);
-    instruction.set_memory_base(pointer);
-    instruction.set_memory_index(Register::None);
-    instruction.set_memory_index_scale(1);
-    instruction.set_memory_displ_size(0);
-    instruction.set_memory_displacement64(0);
+    point_at(&mut instruction, pointer);
     let mut encoder = Encoder::new(64);
     // It fails for the few forms that can have only a fixed address.
     encoder.encode(&instruction, 0).ok()?;

@@ -1,11 +1,8 @@
 //! A copy of a thread's registers, and one instruction run with those.
 
-use crate::runtime::inside::privately;
+use super::room;
 use iced_x86::Register;
 use libc::*;
-use lockclock_memory::PAGE_SIZE;
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
-use std::sync::Mutex;
 
 /// Where the kernel keeps each general register, in the processor's order.
 pub const GENERAL: [c_int; 16] = [
@@ -13,7 +10,7 @@ pub const GENERAL: [c_int; 16] = [
     REG_R12, REG_R13, REG_R14, REG_R15,
 ];
 /// The arithmetic flags, and the direction.
-const FLAGS: u64 = 0xCD5;
+pub const FLAGS: u64 = 0xCD5;
 const RETURN: u8 = 0xC3;
 
 /// In what `xsave` stores: the masks of floating-point exceptions. Those of x87 are in the first word.
@@ -25,12 +22,13 @@ const LENGTH: usize = 480;
 /// The parts of x87, SSE, AVX and AVX-512.
 const VECTOR_PARTS: u32 = 0xE7;
 
-/// The address of a page for the instruction, or zero.
-static CODE: Mutex<usize> = Mutex::new(0);
-
-/// The address of the page on which the emulator runs instructions, once it has one.
-pub fn emulators_page() -> Option<usize> {
-    privately(|| Some(*CODE.lock().expect("never poisoned")).filter(|&page| page != 0))
+/// The parts that `xsave` has stored of a thread's vectors. `None` if there is no `xsave`, or if it has asked for floating-point exceptions.
+pub fn vector_parts(context: &ucontext_t) -> Option<u32> {
+    let area = context.uc_mcontext.fpregs.cast::<u8>();
+    // SAFETY: the kernel gives a handler at least the first 512 bytes.
+    let word = |offset: usize| unsafe { area.add(offset).cast::<u32>().read() };
+    (!area.is_null() && word(MARK.0) == MARK.1 && word(0) & 0x3F == 0x3F && word(MXCSR) >> 7 & 0x3F == 0x3F)
+        .then(|| word(PARTS) & VECTOR_PARTS)
 }
 
 /// Aligned for any instruction.
@@ -49,19 +47,12 @@ pub struct Registers {
 }
 
 impl Registers {
-    /// Those of a thread that has been interrupted, unless it has asked for floating-point exceptions, or there is no `xsave`.
+    /// Those of a thread that has been interrupted, if it has [`vector_parts`].
     pub fn of(context: &ucontext_t) -> Option<Self> {
         let (saved, area) = (&context.uc_mcontext.gregs, context.uc_mcontext.fpregs.cast::<u8>());
-        // SAFETY: the kernel gives a handler at least the first 512 bytes.
-        let word = |offset: usize| unsafe { area.add(offset).cast::<u32>().read() };
-        if area.is_null()
-            || word(MARK.0) != MARK.1
-            || word(0) & 0x3F != 0x3F
-            || word(MXCSR) >> 7 & 0x3F != 0x3F
-        {
-            return None;
-        }
-        let length = word(LENGTH) as usize;
+        vector_parts(context)?;
+        // SAFETY: it has been stored by `xsave`.
+        let length = unsafe { area.add(LENGTH).cast::<u32>().read() } as usize;
         let mut vectors = vec![Line([0; 64]); length.div_ceil(size_of::<Line>())];
         // SAFETY: both are that long.
         unsafe { area.copy_to_nonoverlapping(vectors.as_mut_ptr().cast(), length) };
@@ -110,29 +101,20 @@ impl Registers {
     /// # Safety
     /// It must not jump, fault or name the stack pointer, nor change anything but these registers and memory of the caller's.
     pub unsafe fn run(&mut self, instruction: &[u8]) -> Option<()> {
-        privately(|| {
-            let mut page = CODE.lock().expect("never poisoned");
-            if *page == 0 {
-                let access = ProtFlags::READ | ProtFlags::WRITE | ProtFlags::EXEC;
-                // SAFETY: the kernel picks a free address.
-                let mapped =
-                    unsafe { mmap_anonymous(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::PRIVATE) };
-                *page = mapped.ok()? as usize;
-            }
-            let code = *page as *mut u8;
-            // SAFETY: the page is ours while it is locked, and the rest is the caller's promise.
+        room::with_page(|page| {
+            let code = page as *mut u8;
+            // SAFETY: the page is ours meanwhile, and the rest is the caller's promise.
             unsafe {
                 code.copy_from_nonoverlapping(instruction.as_ptr(), instruction.len());
                 code.add(instruction.len()).write(RETURN);
                 self.call(code);
             }
-            Some(())
         })
     }
 
     /// # Safety
     /// As above, for the function at `code`.
-    unsafe fn call(&mut self, code: *const u8) {
+    pub unsafe fn call(&mut self, code: *const u8) {
         let (parts, area) = (self.word(PARTS) & VECTOR_PARTS, self.vectors.as_mut_ptr());
         // SAFETY: the caller's promise. The area is one that the kernel or this code has stored. `rbx`, `rbp` and the
         // floating-point modes are put back, and every other register is given up.

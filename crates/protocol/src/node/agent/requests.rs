@@ -54,7 +54,7 @@ impl Agent {
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.of(worker);
         match request {
-            Request::Fetch { address, access } => {
+            Request::Fetch { address, access, .. } => {
                 cx.counters.faults += 1;
                 let need = if self.locks.holds_any(worker) {
                     Need::InSection(access)
