@@ -194,8 +194,16 @@ fn program(worker: WorkerId, step: u64) -> Request {
     let ask = |question| Request::Ask { question, oldest: None };
     match step % 16 {
         0 => acquire(lock, true),
-        1 | 9 => Request::Fetch { address: address(step % 3), access: Access::Read },
-        7 | 11 => Request::Fetch { address: address(step % 3), access: Access::Write },
+        1 | 9 => Request::Fetch {
+            address: address(step % 3),
+            access: Access::Read,
+            takes_window: step.is_multiple_of(2),
+        },
+        7 | 11 => Request::Fetch {
+            address: address(step % 3),
+            access: Access::Write,
+            takes_window: step.is_multiple_of(2),
+        },
         2 => release(lock, written(step % 3)),
         3 => acquire(other, true),
         4 => release(other, written(3)),

@@ -1,6 +1,6 @@
 //! Which bytes the instruction that has faulted is about to use.
 
-use super::emulator::GENERAL;
+use super::emulator::{self, GENERAL};
 use iced_x86::{
     Decoder, DecoderError, DecoderOptions, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, OpKind,
     Register, UsedMemory,
@@ -102,7 +102,7 @@ pub(super) fn within_mask(instruction: &Instruction, context: &ucontext_t) -> Op
 
 /// A store whose mask is in a vector counts as a load, and is then found by comparing.
 fn access_of(instruction: &Instruction, operand: &UsedMemory) -> Access {
-    match operand.access() {
+    match emulator::access_to(instruction, operand) {
         OpAccess::Write | OpAccess::ReadWrite | OpAccess::ReadCondWrite => Access::Write,
         OpAccess::CondWrite if instruction.has_op_mask() || instruction.is_string_instruction() => {
             Access::Write

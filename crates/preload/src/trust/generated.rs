@@ -6,7 +6,6 @@ use crate::base::{detours, image, stop};
 use iced_x86::{Decoder, DecoderError, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
-use lockclock_memory::PAGE_SIZE;
 use rangemap::RangeMap;
 use rustix::mm::MprotectFlags;
 use std::ops::Range;

@@ -17,7 +17,7 @@ pub use room::emulators_pages;
 use iced_x86::Register::{RAX, RBP, RCX, RDI, RSI, RSP};
 use iced_x86::{
     Code, ConditionCode, CpuidFeature, Encoder, FlowControl, Instruction, InstructionInfo,
-    InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register,
+    InstructionInfoFactory, Mnemonic, OpAccess, OpKind, Register, UsedMemory,
 };
 use registers::Line;
 
@@ -144,6 +144,15 @@ pub(super) fn is_hint(instruction: &Instruction) -> bool {
         instruction.mnemonic(),
         Nop | Endbr64 | Prefetcht0 | Prefetcht1 | Prefetcht2 | Prefetchnta | Prefetchw
     )
+}
+
+/// What it does to that operand. The decoder takes a store whose mask is in a vector for one of all its bytes.
+pub(super) fn access_to(instruction: &Instruction, operand: &UsedMemory) -> OpAccess {
+    use Mnemonic::*;
+    match (instruction.mnemonic(), operand.access()) {
+        (Vmaskmovps | Vmaskmovpd | Vpmaskmovd | Vpmaskmovq, OpAccess::Write) => OpAccess::CondWrite,
+        (_, access) => access,
+    }
 }
 
 /// Has an instruction find its operand at the address in `pointer`.
@@ -306,7 +315,7 @@ fn run_again(original: &Instruction, registers: &mut Registers, bus: &mut impl B
     };
     let mut before = Line([0; 64]);
     let Some(address) = operand else { return run_on(before).map(drop) };
-    let (size, access) = (original.memory_size().size(), info.used_memory()[0].access());
+    let (size, access) = (original.memory_size().size(), access_to(original, &info.used_memory()[0]));
     if !(1..=size_of::<Line>()).contains(&size) {
         return None;
     }

@@ -16,6 +16,7 @@ use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::Access;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::cell::RefCell;
 use std::ops::Range;
@@ -347,7 +348,7 @@ fn libcs<T: Copy>(function: T) -> T {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { failure_persistence: None, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     #[test]
     fn random_code_ends_as_it_does_natively(
@@ -417,4 +418,13 @@ fn a_loop_over_a_window_takes_one_fault_and_a_spin_does_not_stay() {
     let windows = round_seam(PAGE_SIZE, 0);
     assert_eq!(compare(&windows, false, 1, add_up(1000)), Some(1));
     assert!(compare(&windows, false, 1, add_up(100_000)) > Some(10));
+}
+
+#[test]
+fn a_masked_store_across_two_windows_leaves_the_other_elements() {
+    /// It leads to `vmaskmovps [r14 - 7], ymm12, ymm0`.
+    const STEP: u64 = 3_443_725_481_048_717_979;
+    assert!(
+        compare(&round_seam(512, 512), false, 0, |start| Program::of(start, &[STEP], 0).run(1, 0)).is_some()
+    );
 }

@@ -1,0 +1,153 @@
+//! What a section may cost once a job is warm, with the default consistency. The weather is still, so every count is exact.
+//!
+//! Tighten a budget with each gain. A failure prints all that its test has counted.
+
+use crate::spawns::create;
+use crate::story::{Story, after};
+use lockclock_memory::Address;
+use lockclock_protocol::job::{Consistency, Mode, OnFailure, Regime, SHARED_BASE};
+use lockclock_protocol::{Limits, LockId};
+use lockclock_sim::program::Thread;
+use lockclock_sim::{Dice, Weather};
+use std::time::Duration;
+
+const MACHINES: u16 = 8;
+const LOCKS: u64 = 200;
+const RECORD_BYTES: u64 = 320;
+const MUTEX_BYTES: u64 = 8;
+/// Each worker's sections, before the count and within it.
+const WARMING: u32 = 600;
+const COUNTED: u32 = 150;
+
+#[derive(Clone, Copy, Debug)]
+enum Workload {
+    /// A record for each lock, about 13 to a page.
+    Packed,
+    /// The same, each in a block of its own.
+    Spread,
+    /// One of each lock's eight records, which lie on as many pages.
+    Scatter,
+    /// One lock for all.
+    Hot,
+    /// Each worker takes two locks of its own in turn.
+    Private,
+}
+
+impl Workload {
+    fn choose(self, worker: u64, turn: u32, dice: &mut Dice) -> (LockId, Address) {
+        const APART: u64 = 1 << 20;
+        let any = dice.roll(0..=LOCKS - 1);
+        let (row, offset) = match self {
+            Self::Packed => (any * (MUTEX_BYTES + RECORD_BYTES), 0),
+            Self::Spread => (any * APART, 0),
+            Self::Scatter => (any * APART, dice.roll(0..=7) * 8192),
+            Self::Hot => (0, 0),
+            Self::Private => ((2 * worker + u64::from(turn % 2)) * APART, 0),
+        };
+        (LockId(after(SHARED_BASE, row)), after(SHARED_BASE, row + MUTEX_BYTES + offset))
+    }
+
+    async fn run(self, t: Thread, sections: u32) {
+        let mut dice = Dice::new(u64::from(t.id.0) << 32 | u64::from(sections));
+        for turn in 0..sections {
+            let (lock, record) = self.choose(t.id.0.into(), turn, &mut dice);
+            t.lock(lock).await;
+            let old = t.load(record..after(record, RECORD_BYTES)).await;
+            t.store(record, &Vec::from_iter(old.iter().map(|byte| byte.wrapping_add(1)))).await;
+            t.unlock(lock).await;
+        }
+    }
+}
+
+/// For one section. The bytes are without the headers of packets.
+#[derive(Clone, Copy, Debug)]
+struct Cost {
+    round_trips: f64,
+    packets: f64,
+    bytes: f64,
+}
+
+fn sent(story: &Story) -> (u64, u64) {
+    let traffic = story.world.nodes().map(|(_, node)| node.traffic());
+    traffic.fold((0, 0), |(packets, bytes), it| (packets + it.packets, bytes + it.bytes))
+}
+
+/// Gives the time that the workers have taken, all together.
+fn run_all(story: &mut Story, workload: Workload, sections: u32) -> Duration {
+    let began = story.world.now();
+    let mut errands = Vec::from_iter(
+        (0..MACHINES.into())
+            .map(|worker| story.starts(worker, async move |t| workload.run(t, sections).await)),
+    );
+    let mut time = Duration::ZERO;
+    while !errands.is_empty() {
+        let running = errands.len();
+        story.until("a worker is done", |world| {
+            world.workers().filter(|&it| !world.is_idle(it)).count() < running
+        });
+        errands.retain(|it| !story.is_done(it));
+        time += (story.world.now() - began) * (running - errands.len()) as u32;
+    }
+    time
+}
+
+fn measure(workload: Workload, regime: Regime, mode: Mode) -> Cost {
+    let mut story = Story::with(MACHINES, if mode == Mode::Threads { 1 } else { MACHINES.into() }, |setup| {
+        (setup.job.mode, setup.job.regime, setup.job.consistency) = (mode, regime, Consistency::Release);
+        (setup.job.limits, setup.mortal) = (Limits::default(), false);
+        setup.job.copies = if regime == Regime::RunAhead { 1 } else { 2 };
+    });
+    if mode == Mode::Threads {
+        story.does(0, async |t| create(&t, u32::from(MACHINES) - 1).await);
+        story.settle();
+    }
+    run_all(&mut story, workload, WARMING);
+    let before = sent(&story);
+    let (time, now) = (run_all(&mut story, workload, COUNTED), sent(&story));
+    let each = |all: f64| all / f64::from(COUNTED * u32::from(MACHINES));
+    Cost {
+        round_trips: each(time.div_duration_f64(2 * Weather::STILL.latency)),
+        packets: each((now.0 - before.0) as f64),
+        bytes: each((now.1 - before.1) as f64),
+    }
+}
+
+/// The budgets are of round trips, packets and bytes: where unlocks are saved, and where they run ahead.
+fn costs_at_most(workload: Workload, saved: [f64; 3], ahead: [f64; 3]) {
+    let (mut counts, mut is_within) = (String::new(), true);
+    for (regime, [round_trips, packets, bytes]) in
+        [(OnFailure::Continue.into(), saved), (Regime::RunAhead, ahead)]
+    {
+        for mode in [Mode::Ranks(MACHINES.into()), Mode::Threads] {
+            let cost = measure(workload, regime, mode);
+            is_within &= cost.round_trips <= round_trips && cost.packets <= packets && cost.bytes <= bytes;
+            counts += &format!("\n{regime:?}, {mode:?}: {cost:.2?}");
+        }
+    }
+    assert!(is_within, "{workload:?} is over its budget of {saved:?} and {ahead:?}:{counts}");
+}
+
+#[test]
+fn packed_records() {
+    costs_at_most(Workload::Packed, [8.5, 21.0, 4200.0], [4.8, 14.0, 3000.0]);
+}
+
+#[test]
+fn spread_records() {
+    costs_at_most(Workload::Spread, [8.3, 19.0, 2500.0], [4.7, 11.5, 1350.0]);
+}
+
+#[test]
+fn scattered_records() {
+    costs_at_most(Workload::Scatter, [9.0, 21.0, 2750.0], [5.3, 13.3, 1530.0]);
+}
+
+#[test]
+fn a_hot_lock() {
+    costs_at_most(Workload::Hot, [4.2, 5.7, 1160.0], [3.3, 4.1, 670.0]);
+}
+
+#[test]
+fn private_locks() {
+    costs_at_most(Workload::Private, [7.4, 15.2, 2380.0], [4.3, 8.1, 1150.0]);
+}
