@@ -171,6 +171,18 @@ fn long_chunks_are_dealt_and_short_ones_stay() {
 }
 
 #[test]
+fn no_chunk_is_set_aside_for_a_master_that_waits_for_it() {
+    Program::new("polling_master.c").compare("", "").success();
+}
+
+#[test]
+fn chunks_and_fresh_blocks_take_no_lock() {
+    let program = Program::new("quiet.c");
+    let (busy, idle) = (program.count_sections("busy"), program.count_sections(""));
+    assert!(busy <= idle + 6, "{busy} sections, and {idle} with neither");
+}
+
+#[test]
 fn an_image_that_threads_add_to_is_right_and_is_never_released_where_unlocks_run_ahead() {
     const IMAGE_BYTES: u64 = 700 * 300 * 4;
     let program = Program::new("stacking.c");

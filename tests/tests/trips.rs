@@ -12,3 +12,13 @@ fn turns_that_threads_must_take_are_counted() {
     let counts = Constructs::new("teams.c", &[]).count(8, 1, &["turns"]);
     assert!(counts.most("turns") >= 4, "{:?}", counts.hops);
 }
+
+#[test]
+fn a_chunk_takes_one_trip_and_fresh_memory_none() {
+    Constructs::new("dealing.c", &[]).take_at_most(&[
+        ("two_chunks_each", 4),
+        ("first_malloc", 1),
+        ("first_malloc_and_store", 3),
+        ("later_malloc", 2),
+    ]);
+}

@@ -7,6 +7,7 @@ enum { TURNS = 12 };
 
 static const char *way;
 static int told, seen;
+static __thread char *volatile copy;
 
 #ifdef OWN_MALLOC
 void *__libc_malloc(size_t), __libc_free(void *);
@@ -23,7 +24,7 @@ static void *look(void *unused) {
             if (sleeps) usleep(1000);
             if (yields) sched_yield();
             if (formats) ctime_r(&(time_t){0}, text);
-            if (allocates) freelocale(duplocale(LC_GLOBAL_LOCALE));
+            if (allocates) free(copy = strdup(way));
         }
         CHECK((MB_CUR_MAX > 1) == turn % 2);
         CHECK(localtime_r(&(time_t){0}, &(struct tm){0})->tm_hour == turn);

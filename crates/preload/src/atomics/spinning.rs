@@ -6,7 +6,8 @@
 //! published. If the loop goes on for long, the user is told where it is.
 //!
 //! A loop that counts or computes as it polls looks like any other work. So a thread that has not synchronised for a while
-//! is shown the news too, and more rarely made to pass on its writes.
+//! is shown the news too, and more rarely made to pass on its writes. Most such threads only compute. So the more one has
+//! written, the longer it is left alone, which keeps that to about a hundredth of its time.
 //!
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
@@ -36,6 +37,8 @@ pub const TICK: c_int = INTERRUPT_SIGNAL;
 /// A thread that does not synchronise is shown the news after so many ticks, and passes on its writes after so many.
 const TICKS_PER_REFRESH: u32 = 16;
 const TICKS_PER_PUBLICATION: u32 = 256;
+/// It has that long for each megabyte that it may have written, up to so many. A node merges 80 a second, if others write them too.
+const MOST_MEGABYTES: usize = 64;
 /// A loop has several instructions, and a tick may come at any of them.
 const STATES_KEPT: usize = 32;
 /// A thread has stopped spinning when so many ticks in a row have found it in a new state.
@@ -230,6 +233,7 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         && !runtime::ordering::has_grace()
         && is_worker()
         && !single_thread::is_single()
+        && is_publication_due(quiet_ticks)
     {
         QUIET_TICKS.store(0, Relaxed);
         pass_on_stores();
@@ -240,6 +244,11 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         IS_POLLING.set(true);
         note_spin(site);
     }
+}
+
+fn is_publication_due(quiet_ticks: u32) -> bool {
+    let megabytes = runtime::inspect(|worker| worker.unpublished_bytes()) >> 20;
+    (quiet_ticks / TICKS_PER_PUBLICATION) as usize >= megabytes.min(MOST_MEGABYTES)
 }
 
 /// A handler that runs for long may be waiting for the answer to a store of its own.

@@ -10,6 +10,7 @@
 //! A block is never handed out if it lies on a page that has died with a node. Counting it as written finds
 //! that out, and a page that this worker has cannot die with another.
 
+use super::books::{Order, Returns};
 use super::class::{self, Class};
 use super::depot;
 use super::large::{DISCARDED_BYTES, Large, TOLERATED_BYTES};
@@ -23,13 +24,16 @@ use smart_default::SmartDefault;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// A worker's first batch of a class, and its largest. Each is twice the last, and at least one block.
+/// A worker's first batch of a class's spare blocks, and its largest. Each is twice the last, and at least one block.
 const FIRST_BATCH_BYTES: usize = 4 << 10;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// Spare blocks of a class beyond this, and beyond two, go back to the depot.
 const MAX_SPARE_BYTES: usize = 8 << 20;
 /// Discarded blocks take no memory, but count against `--memory`. A worker keeps one part in so many of that, in all classes together.
 const DISCARDED_SHARE: u64 = 1 << 10;
+/// A worker asks for credit of one part in so many of `--memory`, at least and at most. Between those it is a part of what it has spent.
+const CREDIT_SHARES: (usize, usize) = (1 << 14, 1 << 10);
+const SHARE_OF_SPENT: usize = 8;
 /// Blocks that can be remembered as recently handed out.
 const RECENT: usize = 1 << 12;
 /// How many of the blocks that were freed last are searched for such a one.
@@ -40,6 +44,9 @@ struct Stock {
     fresh: Range<usize>,
     used: Vec<usize>,
     batch_bytes: usize,
+    is_in_use: bool,
+    /// As of the last visit. They take memory, so they come before fresh blocks.
+    has_depot_spares: bool,
 }
 
 /// Blocks that were freed while these locks were held.
@@ -63,9 +70,12 @@ pub struct Cache {
     waiting: Vec<Waiting>,
     /// The held locks whose sections may have bytes of blocks that are back in stock.
     unsaved: BTreeSet<LockId>,
-    /// The pages that it has found lost, and the bytes given up for that of which the depot has not heard.
+    /// The pages that it has found lost.
     lost: BTreeSet<Page>,
-    written_off: usize,
+    /// The bytes of fresh blocks that it may hand out, and that it has.
+    credit: usize,
+    spent: usize,
+    has_visited: bool,
     large: Large,
 }
 
@@ -148,7 +158,7 @@ impl Cache {
             return Some((block, Contents::Unknown));
         }
         loop {
-            let (block, is_fresh) = self.stocks[class.0].take(class, &mut self.written_off)?;
+            let (block, is_fresh) = self.take_stocked(class).or_else(|| self.take_from_depot(class))?;
             let (bytes, was_recent) = (block..block + class.size(), self.mark(block));
             if is_fresh || class.size() >= DISCARDED_BYTES {
                 if self.has_sound_ends(bytes) {
@@ -160,8 +170,56 @@ impl Cache {
                     return Some((block, Contents::Unknown));
                 }
             }
-            self.written_off += class.size();
+            self.credit += class.size();
         }
+    }
+
+    /// A block, and whether it is fresh.
+    fn take_stocked(&mut self, class: Class) -> Option<(usize, bool)> {
+        let stock = &mut self.stocks[class.0];
+        stock.is_in_use = true;
+        stock.used.pop().map(|block| (block, false)).or_else(|| {
+            let size = class.size();
+            (!stock.has_depot_spares && !stock.fresh.is_empty() && self.credit >= size).then(|| {
+                (self.credit, self.spent, stock.fresh.start) =
+                    (self.credit - size, self.spent + size, stock.fresh.start + size);
+                (stock.fresh.start - size, true)
+            })
+        })
+    }
+
+    #[cold]
+    fn take_from_depot(&mut self, class: Class) -> Option<(usize, bool)> {
+        // Discarded blocks take no memory, and to take used ones publishes.
+        let takes_memory = |class: Class| class.size() < DISCARDED_BYTES;
+        let (wished_credit, stock) = (self.wished_credit(), &mut self.stocks[class.0]);
+        stock.batch_bytes = (2 * stock.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
+        let delivery = depot::take(Order {
+            class: class.0,
+            count: (stock.batch_bytes / class.size()).max(1),
+            takes_spares: takes_memory(class) || stock.fresh.is_empty(),
+            has_range: !stock.fresh.is_empty(),
+            is_new: !std::mem::replace(&mut self.has_visited, true),
+            credit: self.credit,
+            wished_credit,
+        });
+        stock.used.extend(delivery.spares.into_iter().flat_map(|run| run.step_by(class.size()).rev()));
+        self.credit = delivery.credit;
+        for range in delivery.ranges {
+            let index = Class::at(range.start).expect("it came from a class").0;
+            self.stocks[index].fresh = range;
+        }
+        for (index, stock) in self.stocks.iter_mut().enumerate() {
+            stock.has_depot_spares = takes_memory(Class(index)) && delivery.with_spares.contains(&index);
+        }
+        self.take_stocked(class)
+    }
+
+    /// Credit that one worker does not use is lost to the others, so it grows only with use.
+    fn wished_credit(&self) -> usize {
+        let memory = runtime::welcome().job.memory as usize;
+        let at_first = self.spent.clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
+        (self.spent / SHARE_OF_SPENT).clamp(memory / CREDIT_SHARES.0, memory / CREDIT_SHARES.1).max(at_first)
     }
 
     /// Notes an address as met in this generation, and tells whether it had been.
@@ -263,12 +321,15 @@ impl Cache {
     pub fn give_back(&mut self) {
         self.settle();
         self.recycle_all();
-        let mut runs = Vec::new();
+        let mut returns = Returns { credit: std::mem::take(&mut self.credit), ..Returns::default() };
         for (index, stock) in self.stocks.iter_mut().enumerate() {
-            runs.extend(stock.take_used(Class(index), 0));
-            runs.extend(Some(std::mem::take(&mut stock.fresh)).filter(|fresh| !fresh.is_empty()));
+            returns.spares.extend(stock.take_used(Class(index), 0));
+            returns.ranges.extend(Some(std::mem::take(&mut stock.fresh)).filter(|fresh| !fresh.is_empty()));
         }
-        self.pass_on(&runs);
+        if std::mem::take(&mut self.has_visited) || !returns.spares.is_empty() {
+            self.generation += 1;
+            depot::give_back(returns);
+        }
     }
 
     fn recent(&mut self, block: usize) -> &mut (usize, u64) {
@@ -324,14 +385,14 @@ impl Cache {
                 room -= stock.used.len() * class.size();
             }
         }
-        self.pass_on(&runs);
+        self.pass_on(runs);
     }
 
-    fn pass_on(&mut self, runs: &[Range<usize>]) {
-        if !runs.is_empty() {
+    fn pass_on(&mut self, spares: Vec<Range<usize>>) {
+        if !spares.is_empty() {
             // Another worker may now use them, and they may come back within this generation.
             self.generation += 1;
-            depot::give_back(runs);
+            depot::give_back(Returns { spares, ..Returns::default() });
         }
     }
 
@@ -340,33 +401,17 @@ impl Cache {
         let stock = &mut self.stocks[class.0];
         stock.used.push(block);
         // Discarded blocks take no memory, and a worker that has asked for some will probably ask again.
-        let is_cheap = class.size() >= DISCARDED_BYTES && stock.batch_bytes > 0;
+        let is_cheap = class.size() >= DISCARDED_BYTES && stock.is_in_use;
         let has_too_many =
             !is_cheap && stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES;
         if has_too_many && self.unsaved.is_empty() {
             let runs = stock.take_used(class, stock.used.len() / 2);
-            self.pass_on(&runs);
+            self.pass_on(runs);
         }
     }
 }
 
 impl Stock {
-    /// A block, and whether it is fresh. If it goes to the depot, that takes `written_off` off its books.
-    fn take(&mut self, class: Class, written_off: &mut usize) -> Option<(usize, bool)> {
-        if self.used.is_empty() && self.fresh.is_empty() {
-            self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
-            let count = (self.batch_bytes / class.size()).max(1);
-            let (used, fresh) = depot::take(class, count, std::mem::take(written_off));
-            self.used.extend(used.into_iter().flat_map(|run| run.step_by(class.size()).rev()));
-            self.fresh = fresh;
-        }
-        self.used.pop().map(|block| (block, false)).or_else(|| {
-            let block = self.fresh.next()?;
-            self.fresh.start = block + class.size();
-            Some((block, true))
-        })
-    }
-
     /// Removes the used blocks but for the `kept` that were freed last, and joins them into runs.
     fn take_used(&mut self, class: Class, kept: usize) -> Vec<Range<usize>> {
         let mut blocks: Vec<_> = self.used.drain(..self.used.len() - kept).collect();

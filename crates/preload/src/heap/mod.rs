@@ -1,5 +1,6 @@
 //! The shared heap. A block's address tells its size, so any thread can free it, and it needs no header.
 
+mod books;
 mod cache;
 mod class;
 mod depot;

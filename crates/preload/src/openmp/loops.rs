@@ -1,7 +1,7 @@
 //! One thread's way through a loop that the runtime schedules. Plain static loops never come here.
 
 use super::dealer::{self, Hand};
-use super::decks::Name;
+use super::decks::{Name, Shape};
 use super::ordered::Queue;
 use super::schedule::{Chunks, Iterations, Schedule};
 use super::team::Team;
@@ -45,8 +45,6 @@ enum Source {
     /// These, all at once.
     Block(u64, u64),
     Dealt(Hand),
-    /// Whichever is next of the team's sections, in which these begin at this number.
-    Sections(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -68,14 +66,15 @@ impl Loop {
         let source = match ordering {
             _ if team.is_alone() => block(0..count),
             Ordering::Dependent if schedule.is_free() => block(0..if team.is_leader() { count } else { 0 }),
-            Ordering::Sections if count > team.size.into() => Source::Sections(team.history(|history| {
-                history.sections += count;
-                history.sections - count
-            })),
-            Ordering::Independent if schedule.is_free() => {
+            Ordering::Independent | Ordering::Sections if schedule.is_free() && count > 0 => {
                 let (region, is_later) =
                     with_task(|task| (task.region, std::mem::replace(&mut task.has_met_loop, true)));
-                let name = Name { region, chunks: is_later.then_some(count) };
+                let shape = match ordering {
+                    _ if count <= team.size.into() => Shape::Few,
+                    Ordering::Sections => Shape::Sections,
+                    _ => Shape::Many,
+                };
+                let name = Name { region, chunks: is_later.then_some(count), shape };
                 Hand::new(team, name, count).map_or(block(dealer::block(team, count)), Source::Dealt)
             }
             _ => Source::RoundRobin(team.number.into()),
@@ -92,15 +91,6 @@ impl Loop {
             Source::RoundRobin(next) => {
                 let chunk = std::mem::replace(next, next.saturating_add(team.size.into()));
                 return chunk..count.min(chunk.saturating_add(1));
-            }
-            // No member leaves before all have been dealt, so the count is never behind.
-            &mut Source::Sections(first) => {
-                let next = team.when(|guarded| {
-                    let next = guarded.sections - first;
-                    guarded.sections += u64::from(next < count);
-                    Some(next)
-                });
-                return next..count.min(next + 1);
             }
             Source::Block(start, end) => *start..*end,
             Source::Dealt(hand) => match hand.draw(team, count) {

@@ -2,7 +2,7 @@
 //!
 //! The compiler turns each construct into calls of that interface, which [`exports`] catches. A region runs on a
 //! [`pool`] of threads that live on. They are a [`Team`], and all that passes between them goes with the team's
-//! one barrier, or under its one lock. Whatever can be worked out by each thread alone is, so a region with
+//! one barrier, under its one lock, or by a message to the [`dealer`]. Whatever can be worked out by each thread alone is, so a region with
 //! static loops takes no lock, and adds one small write to the program's own.
 
 mod affinity;

@@ -6,13 +6,13 @@
 
 use super::exports::call_site;
 use super::{allocate, decks, free};
-use crate::base::context::Solo;
+use crate::base::context::{MAIN, Solo, me};
 use crate::locks::new_instance;
 use crate::synchronisation::{insist, locked, signal};
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
-use lockclock_protocol::{CondId, LockId};
+use lockclock_protocol::{CondId, LockId, WorkerId};
 use rustc_hash::FxHashMap;
 use std::mem::MaybeUninit;
 
@@ -27,9 +27,6 @@ pub struct Turn(pub u64);
 #[repr(C, align(4096))]
 pub struct Guarded {
     pub turn: Turn,
-    /// How many sections have been dealt, in all.
-    pub sections: u64,
-    pub decks: decks::Decks,
 }
 
 /// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
@@ -44,7 +41,6 @@ struct Record {
 pub struct History {
     barriers: u64,
     pub next_turn: Turn,
-    pub sections: u64,
     pub deals: decks::History,
 }
 
@@ -55,7 +51,8 @@ static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new();
 pub struct Team {
     record: *mut Record,
     /// Tells its barrier from those of earlier teams whose records had the same address.
-    instance: u64,
+    pub instance: u64,
+    pub leader: WorkerId,
     pub size: u32,
     /// The member's. Thread 0 is the *leader*, which began the region.
     pub number: u32,
@@ -63,13 +60,15 @@ pub struct Team {
 
 impl Team {
     /// A thread by itself, which needs no record.
-    pub const ALONE: Self = Self { record: std::ptr::null_mut(), instance: 0, size: 1, number: 0 };
+    pub const ALONE: Self =
+        Self { record: std::ptr::null_mut(), instance: 0, leader: MAIN, size: 1, number: 0 };
 
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
         Self {
             record: allocate(size_of::<Record>(), PAGE_SIZE).cast(),
             instance: new_instance(),
+            leader: me(),
             size,
             number: 0,
         }

@@ -91,6 +91,9 @@ fn deal_requests() {
         } else if Kind::of(&bytes) == Kind::Token {
             coherence::receive(caller, &bytes, spawn);
             continue;
+        } else if Kind::of(&bytes) == Kind::Brief {
+            remote::run_briefly(caller, bytes);
+            continue;
         }
         let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
         match Kind::of(&bytes) {

@@ -1,6 +1,6 @@
 //! The caller's end of an RPC.
 
-use super::pieces::{Kind, Line};
+use super::pieces::{Kind, Line, Message};
 use crate::base::context::{MAIN, Solo};
 use crate::base::signals::{own_process, own_thread};
 use lockclock::runtime::{self, Deadline, mail};
@@ -67,6 +67,12 @@ impl<'a> Caller<'a> {
     pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool, deadline: Option<Deadline>) -> Self {
         mail::expect(peer.worker);
         Self { peer, interrupts, deadline }
+    }
+
+    /// Sends a request to its deputy, and gives the response.
+    pub fn call(&mut self, head: &[u8], bulk: &[&[u8]]) -> Option<Message> {
+        self.send_whole(head, bulk)?;
+        self.receive_whole()
     }
 }
 

@@ -29,9 +29,11 @@ use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question, Refusal};
-use pieces::{Line, Message};
+use lockclock_protocol::wire::{Mail, Peer};
+use pieces::{Kind, Line, Message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
 use std::mem::transmute;
 
@@ -82,9 +84,34 @@ pub fn ask_until<A: Carried, R: Carried>(
     if worker == me() {
         return Some(runtime::privately(|| work(argument)));
     }
+    let (head, deadline) = (encode_plain(work, argument), deadline.into());
+    Some(exchange(worker, |caller| caller.call(&head, &[]), &|| false, deadline)?.0)
+}
+
+/// Like [`ask`], for `work` that never sleeps and has a short result. The thread that receives requests does it, so any number of workers
+/// can ask one without a deputy for each.
+pub fn ask_briefly<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, argument: A) -> Option<R> {
+    if worker == me() {
+        return Some(runtime::privately(|| work(argument)));
+    }
+    let call = |caller: &mut Caller| {
+        caller.send(Kind::Brief.with(encode_plain(work, argument)));
+        Some(Message { head: caller.receive()?.into_vec(), bulk: Vec::new() })
+    };
+    exchange(worker, call, &|| false, None).map(|(result, _)| result).or_else(|| await_end(worker))
+}
+
+/// For that thread: does such an RPC, and responds.
+pub fn run_briefly(caller: Peer, request: ByteBuf) {
+    let mut head = request.into_vec();
+    head.pop();
+    runtime::mail::send(caller, Mail::Response(run(Message { head, bulk: Vec::new() }).head.into()));
+}
+
+fn encode_plain<A: Carried, R: Carried>(work: fn(A) -> R, argument: A) -> Vec<u8> {
     // SAFETY: as in `run`.
     let call: Bulky<_, R> = |(work, argument), _| unsafe { transmute::<usize, fn(A) -> R>(work)(argument) };
-    Some(exchange(worker, &encode(call, (work as usize, argument)), &[], &|| false, deadline.into())?.0)
+    encode(call, (work as usize, argument))
 }
 
 /// Like [`ask`], with bulk each way. An RPC that [sleeps](interruptibly) fails with `EINTR` once `interrupts` says so.
@@ -100,7 +127,8 @@ pub fn ask_with<A: Carried, R: Carried>(
     let copy = is_viewed.then(|| bulk.concat());
     let copy = copy.as_deref().map(|copy| [copy]);
     let bulk = copy.as_ref().map_or(bulk, |copy| copy);
-    exchange(worker, &encode(work, argument), bulk, &interrupts, None).or_else(|| await_end(worker))
+    let head = encode(work, argument);
+    exchange(worker, |caller| caller.call(&head, bulk), &interrupts, None).or_else(|| await_end(worker))
 }
 
 /// Whether a thread of this number has been created.
@@ -135,16 +163,14 @@ fn await_end<R>(worker: WorkerId) -> Option<R> {
 
 fn exchange<R: Carried>(
     worker: WorkerId,
-    head: &[u8],
-    bulk: &[&[u8]],
+    call: impl FnOnce(&mut Caller) -> Option<Message>,
     interrupts: &dyn Fn() -> bool,
     deadline: Option<Deadline>,
 ) -> Option<(R, Vec<u8>)> {
     synchronisation::before_rpc();
     let exchange = || {
         let mut caller = Caller::new(locate(worker)?, interrupts, deadline);
-        caller.send_whole(head, bulk)?;
-        let Message { head, bulk } = caller.receive_whole()?;
+        let Message { head, bulk } = call(&mut caller)?;
         let (result, released): (_, Vec<c_int>) =
             postcard::from_bytes(&head).expect("the same library wrote it");
         descriptors::release(&released);

@@ -23,10 +23,12 @@ pub enum Kind {
     Note,
     /// Nor is this, which is about the [token](super::coherence) of a file.
     Token,
+    /// A whole request that needs no deputy, since it never sleeps.
+    Brief,
 }
 
 impl Kind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Part,
         Self::Paced,
         Self::Last,
@@ -34,6 +36,7 @@ impl Kind {
         Self::Interrupt,
         Self::Note,
         Self::Token,
+        Self::Brief,
     ];
 
     pub fn of(mail: &[u8]) -> Self {

@@ -78,6 +78,11 @@ impl Mappings {
         !self.open_blocks.is_empty()
     }
 
+    /// At least how many blocks may have been written since the last publication.
+    pub fn unpublished_blocks(&self) -> usize {
+        self.open_blocks.len().max(self.unpublished.len())
+    }
+
     pub fn readable_in(&self, block: Block) -> PageSet {
         self.sets(block).readable
     }
