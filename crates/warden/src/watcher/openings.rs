@@ -2,8 +2,9 @@
 //!
 //! Why it is safe. A process gets a descriptor for writing by a call that is reported, or from an ancestor that had one. It gives that
 //! up by a call that waits while its file is looked at, or by its end or an `exec`, which the family's next call or pause brings to light.
+//! A file server learns of the last writes within the `close`, and only then gives the file its time. So there the next call counts too.
 
-use crate::files::sight;
+use crate::files::{is_local, sight};
 use lockclock_sys::descendants::children_of;
 use rustix::process::Pid;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,8 @@ enum Reason {
     Call(u32),
     /// This process has it open under that number.
     Descriptor(u32, RawFd),
-    Mapping(u32),
+    /// This process has it mapped, or is ending and has yet to close its files.
+    Process(u32),
 }
 
 #[derive(Default)]
@@ -49,14 +51,13 @@ impl Openings {
         let closing =
             closing.filter(|_| !self.is_empty()).and_then(|it| Some((sight::process_of(thread?)?, it)));
         let mut living = BTreeMap::new();
-        let mut lives =
-            |id| *living.entry(id).or_insert_with(|| sight::has_memory(format!("/proc/{id}").as_ref()));
+        let mut lives = |id| *living.entry(id).or_insert_with(|| is_running(id));
         let mut stands = |reason: &Reason| match *reason {
             Reason::Call(its) => thread != Some(its) && lives(its),
             Reason::Descriptor(process, file) => {
                 thread.is_some() && closing != Some((process, file)) && lives(process)
             }
-            Reason::Mapping(process) => thread.is_some() && lives(process),
+            Reason::Process(process) => thread.is_some() && lives(process),
         };
         let due = self.reasons.extract_if(.., |_, all| {
             all.retain(&mut stands);
@@ -72,11 +73,12 @@ impl Openings {
             let Some(process) = next.pop() else { break };
             if !seen.insert(process) {
                 continue;
-            } else if !sight::lives(process) {
+            } else if !is_running(process) && !sight::lives(process) {
                 self.processes.remove(&process);
+                continue;
             }
             due.retain(|path| {
-                let reason = reason_in(process, path, closing);
+                let reason = reason_in(process, path, closing.zip(thread));
                 self.reasons.extend(reason.map(|it| (path.clone(), vec![it])));
                 reason.is_none()
             });
@@ -92,14 +94,26 @@ pub fn children(process: u32) -> impl Iterator<Item = u32> {
     Pid::from_raw(process as i32).into_iter().flat_map(children_of).map(|it| it.as_raw_pid() as u32)
 }
 
-/// By what a process can write to this file, but for the descriptor that is `closing`.
-fn reason_in(process: u32, path: &Path, closing: Option<(u32, RawFd)>) -> Option<Reason> {
+/// Whether a thread is there, and no zombie.
+fn is_running(thread: u32) -> bool {
+    let status = std::fs::read(format!("/proc/{thread}/stat")).unwrap_or_default();
+    let state = status.rsplit(|&it| it == b')').next().and_then(|it| it.get(1));
+    state.is_some_and(|it| !b"ZX".contains(it))
+}
+
+/// By what a process can change this file. A thread may be `closing` one of its descriptors.
+fn reason_in(process: u32, path: &Path, closing: Option<((u32, RawFd), u32)>) -> Option<Reason> {
     let status = path.symlink_metadata().ok().filter(|it| it.is_file())?;
     let writes = |&file: &RawFd| {
-        closing != Some((process, file))
-            && sight::flags_of(process, file).is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY)
+        sight::flags_of(process, file).is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY)
     };
-    let descriptor = sight::descriptors_on(process, &status).find(writes);
-    let mapping = || sight::maps(process, path).then_some(Reason::Mapping(process));
-    descriptor.map(|it| Reason::Descriptor(process, it)).or_else(mapping)
+    let reason = |file| match closing {
+        Some((its, thread)) if its == (process, file) => (!is_local(path)).then_some(Reason::Call(thread)),
+        _ => Some(Reason::Descriptor(process, file)),
+    };
+    let other = || {
+        (sight::maps(process, path) || !is_local(path) && !sight::lives(process))
+            .then_some(Reason::Process(process))
+    };
+    sight::descriptors_on(process, &status).filter(writes).find_map(reason).or_else(other)
 }
