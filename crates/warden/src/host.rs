@@ -383,8 +383,10 @@ impl Machine {
             folders.extend(Aside::of_lost(incarnation.origin, &living));
         }
         let changed = BTreeSet::from_iter(changed.iter().map(Place::path));
+        let temporary = PathBuf::from(self.term.warden.setting.variable("TMPDIR").unwrap_or("/tmp".into()));
+        let temporary = temporary.canonicalize().ok().filter(|_| is_end);
         for aside in folders {
-            if aside.settle(&|path| changed.contains(path)) && is_end {
+            if aside.settle(&|path| changed.contains(path), temporary.as_deref()) && is_end {
                 say(format_args!(
                     "{} has what children had written before going back, and have not written again; remove it if that is of no use",
                     aside.path().display()

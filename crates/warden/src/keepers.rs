@@ -4,9 +4,11 @@
 //! command has shown. Its name goes to `--data` with the count of shown bytes, and no job is resumed once it has lost them.
 //! What `gzip` or `grep` writes cannot be known so, but the file of a pipeline on the command's own machine can be seen.
 
+use crate::files::birth_of;
 use lockclock_launch::nearby;
 use lockclock_launch::setting::Setting;
 use lockclock_launch::turns::key_of;
+use lockclock_protocol::restart::Birth;
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 use std::ffi::{OsStr, OsString};
@@ -31,6 +33,8 @@ const REST_PER_COST: u32 = 100;
 pub struct Keepers {
     seen: Option<Seen>,
     found: Vec<Keeper>,
+    /// The name of the command's own file, and what tells that file under any other.
+    birth: Option<(OsString, Birth)>,
 }
 
 /// The file to which a command could see its output go, straight or through a pipeline.
@@ -56,7 +60,7 @@ impl Seen {
 }
 
 /// The name and first length of this command's, and whether it is appended to.
-fn own_file(setting: &Setting) -> Option<(&OsString, u64, bool)> {
+pub fn own_file(setting: &Setting) -> Option<(&OsString, u64, bool)> {
     let ends = &setting.ends;
     let straight = ends.output_file.as_ref().map(|(name, length)| (name, *length, !ends.is_emptied));
     straight.or(ends.piped_file.as_ref().map(|it| (&it.name, it.length, it.appends)))
@@ -93,6 +97,17 @@ impl Keeper {
 }
 
 impl Keepers {
+    /// If the file that had this name has been given another in its folder, and has all that it was seen to: that name, and its length.
+    pub fn renamed(&self, setting: &Setting, name: &OsStr) -> Option<(OsString, u64)> {
+        let (_, birth) = self.birth.as_ref().filter(|it| it.0 == name)?;
+        let others = fs::read_dir(Path::new(name).parent()?).ok()?.flatten().filter(|it| it.path() != name);
+        let mut others = others.filter_map(|it| Some((it.path().into_os_string(), it.metadata().ok()?)));
+        let (path, now) = others.find(|it| birth.may_be(birth_of(&it.1)))?;
+        let is_kept = |it: &Keeper| it.name != name || !Keeper { name: path.clone(), ..it.clone() }.is_cut();
+        let is_long = |it: &Seen| it.name != name || now.len() >= it.last_length(setting);
+        (self.found.iter().all(is_kept) && self.seen.iter().all(is_long)).then_some((path, now.len()))
+    }
+
     /// Those that have lost the output, and in which that of this command may go on.
     pub fn cut<'a>(&'a self, setting: &'a Setting) -> impl Iterator<Item = &'a OsStr> {
         let own = own_file(setting);
@@ -156,6 +171,10 @@ impl Search {
         if !self.sample.is_empty() && shown > self.shown.start {
             all.seen = self.seen(setting);
         }
+        // A job that is refused must not take the new file for the one that has its output.
+        all.birth = all.birth.or_else(|| {
+            own_file(setting).and_then(|(name, ..)| Some((name.clone(), birth_of(&fs::metadata(name).ok()?))))
+        });
         if !self.found.is_empty() {
             all.found = self.found.clone();
         }
@@ -177,7 +196,7 @@ impl Search {
 
     /// The user does without what the earlier ones have lost.
     pub fn forgive(&mut self) {
-        self.earlier.seen = None;
+        (self.earlier.seen, self.earlier.birth) = (None, None);
         self.earlier.found.retain(|it| !it.is_cut());
     }
 

@@ -1,13 +1,13 @@
 //! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
 
-use super::keepers::lacks;
+use super::keepers::{lacks, own_file};
 use super::run::Phase;
 use super::state::Term;
 use lockclock_launch::terminal::say;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Driver, Gathering, Heritage, Manifest, Over};
+use lockclock_protocol::restart::{Destination, Driver, Gathering, Heritage, Manifest, Over};
 use lockclock_sys::warden::Occasion;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::fs::MetadataExt;
 
 /// The name of the file that takes the job's output, and its device and inode, if this machine has one of that name.
@@ -50,12 +50,15 @@ pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
         return Ok(());
     }
     if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
-        return Err(format!(
-            "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
-             To keep it, give >> in place of >, -a to tee, and --open-mode=append to sbatch",
-            name.display(),
-            super::files::TRUST_VARIABLE
-        ));
+        if !is_rotated(term, &heritage.manifest, &name, shown) {
+            return Err(format!(
+                "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
+                 To keep it, give >> in place of >, -a to tee, and --open-mode=append to sbatch",
+                name.display(),
+                super::files::TRUST_VARIABLE
+            ));
+        }
+        term.warden.folder.iter().for_each(|it| it.search().forgive());
     }
     term.warden.with(|it| it.logic.shown_at_first = Some(shown));
     if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {
@@ -65,6 +68,26 @@ pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
         ));
     }
     Ok(())
+}
+
+/// Whether the file that had this name has all the output under another, and the one that has it now is no older copy of that.
+fn is_rotated(term: &Term, manifest: &Manifest, name: &OsStr, shown: u64) -> bool {
+    let (setting, file) = (&term.warden.setting, manifest.output_file.as_ref());
+    let renamed = term.warden.folder.as_ref().and_then(|it| it.search().earlier.renamed(setting, name));
+    let Some((old, length)) = renamed else { return false };
+    let sample = file.and_then(|it| it.sample(shown));
+    let is_cut = file
+        .zip(term.rules().output_file)
+        .is_some_and(|(file, own)| file.is_cut(Destination { length, ..own }, shown));
+    let is_new = own_file(setting).is_some_and(|(own, length, _)| own == name && length == 0)
+        || sample.is_some_and(|(line, _)| lacks(name, line, 0).unwrap_or(false));
+    // Otherwise the old one may have more than the new one has been taken to show.
+    let is_settled = shown >= manifest.output_offset + manifest.output.len() as u64
+        || term.rules().wishes.print_from.is_some();
+    is_new
+        && is_settled
+        && !is_cut
+        && sample.is_none_or(|(line, start)| lacks(&old, line, start).is_ok_and(|it| !it))
 }
 
 fn cut_file(term: &Term, manifest: &Manifest, shown: u64) -> Option<OsString> {

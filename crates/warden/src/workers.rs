@@ -402,6 +402,8 @@ fn hash_inputs(term: &Term) -> Result<(), Over> {
         if recorder.lock().expect("a panic aborts").has_unhashed() {
             record(term, Recorder::hash_more)?;
             rest = start.elapsed() * HASHING_REST;
+        } else if recorder.lock().expect("a panic aborts").finds_vast_input_touched() {
+            record(term, |_| vec![Record::Exposed])?;
         }
         thread::sleep(rest);
     }

@@ -1003,6 +1003,34 @@ fn nor_if_the_two_commands_reach_that_file_in_different_ways() {
 }
 
 #[test]
+fn but_it_is_once_its_log_has_been_renamed() {
+    for (way, header) in
+        [(">> output", "echo resumed > output"), ("> output", ":"), ("| tee -a output > ../screen", ":")]
+    {
+        let job = stopped_behind(way);
+        job.shell(&format!("cd cluster; mv output output.1; {header}"));
+        start_behind(&job, "--resume", way).finish().success();
+        job.shell("cat cluster/output.1 cluster/output | grep -vx resumed | cmp native/output");
+    }
+}
+
+#[test]
+fn unless_that_has_been_cut_or_an_older_copy_has_taken_its_place() {
+    for change in [
+        "truncate -s -1 output.1; : > output",
+        "head -c -1 output.1 > output",
+        "cp output.1 copy; rm output.1",
+    ] {
+        let job = stopped_behind(">> output");
+        job.shell(&format!("cd cluster; mv output output.1; {change}"));
+        assert!(
+            start_behind(&job, "--resume", ">> output").finish().failure().contains("has been emptied"),
+            "{change}"
+        );
+    }
+}
+
+#[test]
 fn but_it_is_behind_a_filter_that_had_written_nothing() {
     let filter = "| sed -n /absent/p > output";
     start_behind(&stopped_behind(filter), "--resume", filter).finish().success();

@@ -148,6 +148,16 @@ fn a_childs_own_later_writes_are_not_taken_for_another_programs() {
     }
 }
 
+#[test]
+fn a_scratch_file_of_a_child_that_is_cut_short_is_left_as_a_crash_leaves_it() {
+    let tool = format!("run scratch=$(mktemp); echo half > $scratch; {WAIT}; rm $scratch");
+    let play = play("mkdir scratch; TMPDIR=$PWD/scratch exec RUN", RERUN, &[&tool]);
+    play.go_back();
+    let (finished, sandbox) = finish(play);
+    finished.success();
+    assert_eq!(sandbox.shell("find . -name '*aside*'; cat scratch/*").finish().success(), "half\n");
+}
+
 /// Its second run finds a table that is newer than its source.
 #[test]
 fn an_older_file_that_a_child_has_half_renewed_is_not_used() {

@@ -307,6 +307,12 @@ interposers! {
         getprotobyname, getprotobynumber, getprotoent, getnetbyname, getnetbyaddr, getnetent, getrpcbyname, getrpcbynumber, getrpcent
     ](first: usize, second: usize) -> *mut protoent as real where in_program() => copy_of(real as usize, real(first, second));
 
+    fn [getnetgrent](host: *mut *mut c_char, user: *mut *mut c_char, domain: *mut *mut c_char) -> c_int as real where in_program() => {
+        let has_found = real(host, user, domain);
+        [host, user, domain].into_iter().filter(|_| has_found != 0).for_each(|text| share_text(&mut *text));
+        has_found
+    };
+
     /// These fill the caller's structure, but with the name of a zone that lies in libc's own heap.
     fn [localtime_r](time: *const time_t, result: *mut tm) -> *mut tm as real where in_program() => {
         let result = real(time, result);

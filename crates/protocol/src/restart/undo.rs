@@ -353,7 +353,7 @@ pub enum Record {
     Spawned,
     /// What such a child does to this name. That is not undone.
     Childs(OsString, ChildsDeed),
-    /// It may change what the job has read or written, which would stop going back. So a checkpoint is due.
+    /// It may change what the job has read or written, or an input has been touched that has no hash. That would stop going back, so a checkpoint is due.
     Exposed,
     /// A worker may have this lock, and keeps it if its machine is frozen or cut off.
     Locked(Lock),

@@ -104,10 +104,18 @@ impl Aside {
     }
 
     /// Removes what the job has made again or has itself `removed`. Tells whether anything is left.
-    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool) -> bool {
+    ///
+    /// A compiler's scratch file has another name in each run. So what lay in the folder for those goes back there, as a crash
+    /// would have left it, if that is given as `temporary`.
+    pub fn settle(&self, removed: &dyn Fn(&Path) -> bool, temporary: Option<&Path>) -> bool {
         let settle_slot = |slot: &Path| {
-            if look(&slot.join(THING))?.is_some() {
-                settle(&slot.join(THING), &fs::read_link(slot.join(ORIGIN))?, removed)?;
+            let thing = slot.join(THING);
+            if look(&thing)?.is_some() {
+                let origin = fs::read_link(slot.join(ORIGIN))?;
+                settle(&thing, &origin, removed)?;
+                if origin.parent() == temporary && look(&thing)?.is_some() && look(&origin)?.is_none() {
+                    relocate(&thing, &origin)?;
+                }
             }
             if look(&slot.join(THING))?.is_none() { fs::remove_dir_all(slot) } else { Ok(()) }
         };

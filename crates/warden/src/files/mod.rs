@@ -90,7 +90,7 @@ fn may_pass(error: Errno) -> bool {
         .contains(&error)
 }
 
-fn birth_of(status: &fs::Metadata) -> Birth {
+pub fn birth_of(status: &fs::Metadata) -> Birth {
     Birth { inode: status.ino(), time: status.created().ok() }
 }
 

@@ -79,6 +79,8 @@ pub struct Recorder {
     /// The files that have yet to be hashed whole, and how much has been hashed while the program waited.
     unhashed: VecDeque<Reading>,
     promptly_hashed: u64,
+    /// Those that are too long for that.
+    vast: VecDeque<Reading>,
     /// The names under which the log says that the job may put something.
     filled: BTreeSet<PathBuf>,
     /// The attempts that have records, and whose outcomes are not yet known.

@@ -87,7 +87,19 @@ impl Recorder {
         !self.unhashed.is_empty()
     }
 
-    /// Hashes a piece of an input, and gives its record if that was the last. No file is open once this has returned, since
+    /// Looks at the next of the inputs that are too long to be hashed. Tells whether that has just been found touched, as by a new link.
+    pub fn finds_vast_input_touched(&mut self) -> bool {
+        let Some(Reading { target, version, .. }) = self.vast.front() else { return false };
+        let is_touched = |now: fs::Metadata| {
+            versions::stamp_of(&now) != version.stamp && now.modified().is_ok_and(|it| it == version.modified)
+        };
+        let is_touched = fs::metadata(target).is_ok_and(is_touched);
+        let looked_at = self.vast.pop_front();
+        self.vast.extend(looked_at.filter(|_| !is_touched));
+        is_touched
+    }
+
+    /// Hashes a piece of an input, and gives its record if that was the last. It asks for a checkpoint if the file has been touched. No file is open once this has returned, since
     /// that would keep a folder on a file server from being removed.
     pub fn hash_more(&mut self) -> Vec<Record> {
         let is_wanted = |it: &Reading| !self.has_given_up && !self.known.contains_key(Path::new(&it.target));
@@ -95,8 +107,9 @@ impl Recorder {
         let (target, then) = (Path::new(&reading.target), reading.version);
         // One that has grown is hashed on for the sake of later readings.
         match versions::hash_more(target).filter(|now| now.is_like(&then) || now.length > then.length) {
+            Some(now) if now.is_like(&then) && now.stamp != then.stamp => return vec![Record::Exposed],
             Some(now) if now.whole.is_none() => self.unhashed.push_front(reading),
-            Some(version) if version.is_like(&then) && version.stamp == then.stamp => {
+            Some(version) if version.is_like(&then) => {
                 // The last record of a file must be that of its last reading.
                 let last = self.read.get(reading.place.path()).map(|it| &it.0);
                 let last = last.filter(|it| !it.version.is_like(&version)).cloned();
@@ -232,8 +245,9 @@ impl Recorder {
         };
         self.read.insert(path, (reading.clone(), [reader].into()));
         let is_worth_it = version.length <= MAX_HASHED_BYTES || backlog.arrears.is_some();
-        if version.whole.is_none() && is_worth_it && self.unhashed.len() < MAX_READ {
-            self.unhashed.push_back(reading.clone());
+        let queue = if is_worth_it { &mut self.unhashed } else { &mut self.vast };
+        if version.whole.is_none() && queue.len() < MAX_READ {
+            queue.push_back(reading.clone());
         }
         self.send_soon(Record::Read(reading));
     }
