@@ -48,7 +48,8 @@ struct SheetState {
     end: Option<u64>,
     /// The call whose [`Entry::Bytes`] is the last entry, and where that begins.
     spare: Option<(u64, u64)>,
-    synced_at: Instant,
+    /// None until the disk has an entry.
+    synced_at: Option<Instant>,
 }
 
 pub fn mount_of(path: &Path) -> Option<u64> {
@@ -92,7 +93,7 @@ impl Tallies {
                 ((is_durable && is_local(&path)).then(|| [boot(), mount]), keeps_writes(&path));
             records.push(Record::Tally(Box::new(TallyFile { path: path.clone().into(), disks, cache })));
             stashes.note_new(path);
-            let state = SheetState { end: Some(0), spare: None, synced_at: Instant::now() }.into();
+            let state = SheetState { end: Some(0), spare: None, synced_at: None }.into();
             let is_on_fuse = fstatfs(&file).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC);
             Some(Arc::new(Sheet { file, keeps_writes, is_on_fuse, is_durable, state }))
         };
@@ -133,8 +134,8 @@ impl Sheet {
             frames.append(&mut entry.frame(start + frames.len() as u64));
         }
         self.file.write_all_at(&frames, start)?;
-        if must_last || self.is_durable && state.synced_at.elapsed() > SYNC_GAP {
-            state.synced_at = Instant::now();
+        if must_last || self.is_durable && state.synced_at.is_none_or(|it| it.elapsed() > SYNC_GAP) {
+            state.synced_at = Some(Instant::now());
             self.file.sync_data()?;
         } else if matches!(entries, [Entry::Begun(..), ..]) {
             self.send()?;
