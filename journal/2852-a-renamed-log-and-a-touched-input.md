@@ -18,4 +18,5 @@ So the doubt is kept short instead. The warden notices such a change while it ha
 **A scratch file.** A storm failed when a machine was lost while `gcc` ran: its `cc8MIZpb.s` stayed aside for good, since the second run chose another name. To delete it could lose another program's bytes ([2610](2610-what-children-have-made.md)).
 At the job's end it now goes back to `TMPDIR`, where a native crash leaves it too.
 
-**Clauses that had no case** ([2695](2695-a-second-reading.md)). The texts of `getnetgrent` stopped the job, and are now shared. `openblas_get_config` and a child's `flock` under `nolock` have cases.
+**Clauses that had no case** ([2695](2695-a-second-reading.md)). The texts of `getnetgrent` stopped the job, and are now shared. That of `openblas_get_config` was empty in another thread, and each process now fills it in.
+A child's `flock` under `nolock` has a case. To stop at every such call would strike HDF5's tools, which all make one.

@@ -140,7 +140,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
         libffi::share_closures(&arrival.object);
     }
     arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
-    arrivals.iter().for_each(|it| openblas::keep_to_one_thread(&it.object));
+    arrivals.iter().for_each(|it| openblas::take_in(&it.object));
     cores::undo_binding();
     arrivals.iter().for_each(|it| settings::note_library(&it.object));
     if iostreams::start() {

@@ -24,8 +24,22 @@ pub fn before_leaving() {
     }
 }
 
+/// To be told of each library that the process has loaded, once the loader has run any constructors that it may.
+pub fn take_in(library: &Object) {
+    keep_to_one_thread(library);
+    // The text lies among its globals, at one address in every process. So a pointer to it may be handed on once each has filled it in.
+    if is_openblas(library.file_name(), library) {
+        for (_, describe) in library.functions().filter(|it| {
+            it.0.to_string_lossy().trim_end_matches(['6', '4', '_']).ends_with("openblas_get_config")
+        }) {
+            // SAFETY: it takes no argument, and only fills that text.
+            unsafe { std::mem::transmute::<usize, extern "C" fn() -> *const u8>(describe)() };
+        }
+    }
+}
+
 /// Its build for OpenMP takes its number of threads from there, whatever `OPENBLAS_NUM_THREADS` says.
-pub fn keep_to_one_thread(library: &Object) {
+fn keep_to_one_thread(library: &Object) {
     extern "C" fn one() -> c_int {
         1
     }

@@ -85,7 +85,7 @@ pub unsafe fn share() {
              lockclock's, as libpthread does before glibc 2.34; use a newer glibc, or link that library statically"
         ));
     }
-    image::objects().iter().for_each(super::openblas::keep_to_one_thread);
+    image::objects().iter().for_each(super::openblas::take_in);
     shared().for_each(|(library, _)| super::libffi::share_closures(library));
     // The executable has room for each variable of a library's that it uses, and the library uses that too.
     let is_shared_variable = |name: &CStr| shared().any(|(library, _)| library.symbol(name).is_some());
