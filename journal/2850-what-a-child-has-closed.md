@@ -17,7 +17,19 @@ Whatever a running child had made passed for its own, and went aside with any li
 
 All but the last were only reasoned through. `exit_group` is not reported: a handler could make it return, and libc then crashes. A descriptor that goes with its process is noticed at the family's next call, or within 40 ms.
 
-**What went wrong.** `(writer &) > file` stopped a job that was alone: the process between had ended, so the writer was nobody's descendant. The node's orphans are now searched too. A child's `touch` had to be reported as well.
+**What went wrong.** `(writer &) > file` stopped a job that was alone: the process between had ended, so the writer was nobody's descendant. The node's orphans are now searched too. A child's `touch` had to be reported as well. On a file server the look comes after the `close`, within which the file may get its time.
+
+**Cost.** Milliseconds in a watched child, in three alternating runs at a load of 125 on 32 cores, against `d9a132ef`.
+
+| | Before | After |
+|---|---|---|
+| Five runs of `gcc -O3` | 854 to 980 | 842 to 942 |
+| `cat` of 1,000 files | 305 to 446 | 272 to 445 |
+| The same with `--data`, which has [2851](2851-four-things-that-going-back-did-not-know.md)'s readings too | 181 to 321 | 676 to 948 |
+| A shell's 300 `>>` to a file that it has made by `>` | 23 to 50 | 307 to 500 |
+| The same with `--data` | 50 to 67 | 1,601 to 2,504 |
+
+Each such `>>` takes two records, and with `--data` a sync. A log that is begun by appending takes none.
 
 **What is left.** Another program's write while the child has the file open still goes aside, and has a case. `close` now shares the `EINTR` of a watched `open`.
 
