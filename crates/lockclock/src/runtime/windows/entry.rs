@@ -6,7 +6,7 @@
 use super::views::{View, Views};
 use crate::runtime::emulator::{FLAGS, GENERAL};
 use iced_x86::Register;
-use libc::{REG_EFL, REG_RAX, REG_RIP, REG_RSP, greg_t, siginfo_t, ucontext_t};
+use libc::{REG_EFL, REG_RIP, REG_RSP, greg_t, siginfo_t, ucontext_t};
 use lockclock_protocol::call::Access;
 use lockclock_protocol::worker::MOST_WINDOWS;
 use std::arch::{asm, naked_asm};
@@ -162,33 +162,13 @@ unsafe extern "C" fn redirect() {
     )
 }
 
-/// Copies bytes, or gives false at a fault.
-///
-/// # Safety
-/// The program must be free to make those loads and stores.
-#[unsafe(naked)]
-pub(super) unsafe extern "C" fn try_copy(to: *mut u8, from: *const u8, length: usize) -> bool {
-    naked_asm!("mov rcx, rdx", "mov al, 1", "jmp {}", sym move_bytes)
-}
-
-#[unsafe(naked)]
-unsafe extern "C" fn move_bytes() {
-    naked_asm!("rep movsb", "ret")
-}
-
-/// To be shown each fault first. If it is a stretch's or [`try_copy`]'s, that ends when the handler returns, and this gives true.
-pub(in crate::runtime) fn recover(info: &siginfo_t, context: &mut ucontext_t) -> bool {
-    const REP_MOVSB_BYTES: i64 = 2;
-    let registers = &mut context.uc_mcontext.gregs;
-    let site = registers[REG_RIP as usize];
-    if info.si_code <= 0 {
-        return false;
-    } else if site as usize == (move_bytes as *const ()).addr() {
-        (registers[REG_RIP as usize], registers[REG_RAX as usize]) = (site + REP_MOVSB_BYTES, 0);
-        return true;
-    } else if !IS_IN_STRETCH.get() {
+/// If a fault is a stretch's, has that end when the handler returns, and gives true.
+pub(super) fn recover(info: &siginfo_t, context: &mut ucontext_t) -> bool {
+    if !IS_IN_STRETCH.get() {
         return false;
     }
+    let registers = &mut context.uc_mcontext.gregs;
+    let site = registers[REG_RIP as usize];
     // SAFETY: only the program's instructions can fault there, and they run with the frame on top of the stack. A fault has an address.
     let (frame, address) = unsafe { (&mut *(registers[REG_RSP as usize] as *mut Frame), info.si_addr()) };
     (frame.site, frame.fault, frame.has_faulted) =

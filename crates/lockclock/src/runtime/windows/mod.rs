@@ -9,6 +9,7 @@
 //! runs, `errno` and the runtime's thread-local state are as it left them.
 
 mod entry;
+mod guarded;
 mod pieces;
 mod stretch;
 mod translation;
@@ -17,14 +18,13 @@ mod views;
 #[cfg(test)]
 mod tests;
 
-pub(super) use entry::recover;
 pub(super) use pieces::Ending;
 pub(super) use stretch::Stretches;
 
 use super::inside::unnoticed;
 use super::mask::{AWAITABLE, set_mask};
 use super::state::runtime;
-use libc::ucontext_t;
+use libc::{siginfo_t, ucontext_t};
 use std::cell::Cell;
 use views::Views;
 
@@ -35,6 +35,11 @@ thread_local! {
 /// Whether this thread has the driver for that, though it may not count as inside the runtime.
 pub(super) fn are_in_use() -> bool {
     HAS_DRIVER.get()
+}
+
+/// To be shown each fault first. True if it has come while the program ran on windows, and is dealt with.
+pub(super) fn recover(info: &siginfo_t, context: &mut ucontext_t) -> bool {
+    info.si_code > 0 && (guarded::recover(context) || entry::recover(info, context))
 }
 
 /// Takes a thread that has faulted in a window as far as it can. If it has got anywhere, signals stay blocked until the handler returns.

@@ -1,6 +1,6 @@
 //! The program's memory as a stretch sees it: the windows' buffers, and all else where it is.
 
-use super::entry;
+use super::guarded;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::Access;
 use lockclock_protocol::worker::MOST_WINDOWS;
@@ -87,6 +87,6 @@ impl Run {
     /// One side must be this run, and the other as long, and free of faults. The program must be about to make that access.
     pub unsafe fn copy(&self, from: *const u8, to: *mut u8) -> Result<(), Lack> {
         // SAFETY: the caller's promise.
-        unsafe { entry::try_copy(to, from, self.length) }.then_some(()).ok_or(self.lack())
+        unsafe { guarded::try_copy(to, from, self.length) }.then_some(()).ok_or(self.lack())
     }
 }
