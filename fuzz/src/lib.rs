@@ -52,6 +52,7 @@ fn job(mode: Mode) -> Job {
         cache: None,
         limits: Default::default(),
         racks: Default::default(),
+        crews: Default::default(),
     }
 }
 

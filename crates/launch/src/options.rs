@@ -329,6 +329,7 @@ impl RunOptions {
             cache: self.cache,
             limits: self.limits(),
             racks: Default::default(),
+            crews: Default::default(),
         })
     }
 }

@@ -636,6 +636,7 @@ mod tests {
             cache: None,
             limits: Default::default(),
             racks: Default::default(),
+            crews: Default::default(),
         };
         let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());

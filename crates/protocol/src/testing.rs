@@ -20,6 +20,7 @@ pub fn job(machines: u16, nodes_per_host: u16, copies: u8) -> Job {
         cache: None,
         limits: Default::default(),
         racks: Default::default(),
+        crews: Default::default(),
     }
 }
 

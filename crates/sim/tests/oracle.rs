@@ -29,6 +29,7 @@ fn oracle() -> Oracle {
         cache: None,
         limits: Default::default(),
         racks: Default::default(),
+        crews: Default::default(),
     })
 }
 

@@ -32,17 +32,26 @@ fn main_is_counted_only_on_request() {
 }
 
 #[test]
-fn machines_that_differ_go_by_the_cores_of_the_first() {
-    let script = "ip address add 192.0.2.1/24 dev lo
-        core=$(taskset -cp $$ | grep -o '[0-9]*$')
-        job='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --ranks 4 --tag-output --host-index'
-        WORD=first taskset -c $core $job 0 -- printenv WORD &
-        WORD=second $job 1 -- printenv WORD
-        wait $!";
-    let output = isolated(&furnished(), script).success();
-    let mut lines = Vec::from_iter(output.lines());
-    lines.sort();
-    assert_eq!(lines, ["[0] first", "[1] second", "[2] first", "[3] second"]);
+fn machines_that_differ_each_get_workers_for_their_own_cores() {
+    let jobs = |job: &str| {
+        let script = format!(
+            "ip address add 192.0.2.1/24 dev lo
+            cores() {{ python3 -c \"import os; print(*sorted(os.sched_getaffinity(0))[-$1:], sep=',')\"; }}
+            run='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --host-index'
+            unset OMP_NUM_THREADS
+            WORD=first taskset -c $(cores 1) $run 0 {job} &
+            WORD=second taskset -c $(cores 2) $run 1 {job}
+            wait $!"
+        );
+        let sandbox = furnished();
+        sandbox.compile("tests/programs/openmp/places.c", &["-fopenmp"]);
+        let mut lines = Vec::from_iter(isolated(&sandbox, &script).success().lines().map(String::from));
+        lines.sort();
+        lines
+    };
+    let ranks = jobs("--ranks 5 --tag-output -- printenv WORD");
+    assert_eq!(ranks, ["[0] first", "[1] second", "[2] second", "[3] first", "[4] second"]);
+    assert_eq!(jobs("-- ./places"), ["a b b "]);
 }
 
 #[test]

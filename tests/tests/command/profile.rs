@@ -132,11 +132,24 @@ fn frees_that_every_machine_must_hear_of() {
 }
 
 #[test]
-fn one_slow_machine() {
-    let (job, row) = run_planted("slow_machine", "", "region");
+fn an_atomic_in_an_inner_loop() {
+    let (job, row) = run_planted("atomic", "--link 4ms", "atomic");
+    job.assert_found(&row, &["locks_s", "faults_s"], 0.2, "for the atomic at atomic.c:8");
+}
+
+#[test]
+fn one_thread_with_more_work() {
+    let (job, row) = run_planted("uneven", "", "region");
     assert!(row["passes"] == 5.0 && number(&row["wall_s"]) >= 1.5, "{row}");
     assert_eq!(row["slowest_host"], "127.0.0.3");
-    job.assert_found(&row, &["imbalance_s"], 0.65, "the others wait for 127.0.0.3");
+    job.assert_found(&row, &["imbalance_s"], 0.65, "some threads have more work");
+}
+
+#[test]
+fn one_slow_machine() {
+    let (job, row) = run_planted("slow_machine", "", "region");
+    assert!(row["slowest_host"] == "127.0.0.3" && row["is_host_slow"] == true, "{row}\n{}", job.table);
+    assert!(job.advice().is_some_and(|it| it.contains("the others wait for 127.0.0.3")), "{}", job.table);
 }
 
 /// Checks that the profile has at least so many of the steps of all four threads of `./sound`, and no advice.

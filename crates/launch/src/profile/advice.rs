@@ -15,6 +15,10 @@ const BULK: f64 = profile::BULK as f64;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
     SlowMachine,
+    /// Some threads have more to do.
+    UnevenWork,
+    /// The same, though each takes the next chunk when it is free.
+    FewChunks,
     /// A loop's iterations are dealt round the threads, so nearly all of an array is halo.
     Interleaving,
     ShortSteps,
@@ -24,6 +28,7 @@ enum Cause {
     Scattered,
     LargeSections,
     ManySections,
+    ManyAtomics,
     SerialSweep,
     Reallocation,
 }
@@ -44,7 +49,8 @@ fn cause_of(row: &Row, machines: u16) -> Option<Cause> {
     let moves_its_share = row.data_bytes.is_some_and(|size| bytes > BULK.max(size as f64 / machines));
     match row.kind {
         Kind::Region | Kind::Barrier if dominates(times.imbalance_s) => {
-            (row.slowest_host.is_some() && machines > 1.0).then_some(Cause::SlowMachine)
+            let uneven = if row.is_dealt { Cause::FewChunks } else { Cause::UnevenWork };
+            Some(if row.is_host_slow && machines > 1.0 { Cause::SlowMachine } else { uneven })
         }
         Kind::Region | Kind::Barrier if !is_repeated => {
             (dominates(times.faults_s) && times.bytes > BULK).then_some(Cause::Scattered)
@@ -56,6 +62,7 @@ fn cause_of(row: &Row, machines: u16) -> Option<Cause> {
         }
         Kind::Call if row.lock.is_some() && bytes > BULK => Some(Cause::LargeSections),
         Kind::Call if row.lock.is_some() && is_repeated => Some(Cause::ManySections),
+        Kind::Atomic if is_repeated => Some(Cause::ManyAtomics),
         Kind::SerialFault if times.bytes > BULK => Some(Cause::SerialSweep),
         Kind::Allocation if times.bytes > BULK => Some(Cause::Reallocation),
         Kind::Discard => Some(Cause::Reallocation),
@@ -70,9 +77,23 @@ fn sentence(cause: Cause, row: &Row, regime: Regime) -> String {
     let bytes = show_size(times.bytes / passes);
     match cause {
         Cause::SlowMachine => format!(
-            "At {place} the others wait for {}: if its threads have no more work than theirs, that machine is slow or \
-             busy, so leave it out.",
-            row.slowest_host.as_deref().unwrap_or_default()
+            "At {place} the others wait for {}, whose cores are slower than theirs, or busy with something else: leave that \
+             machine out{}.",
+            row.slowest_host.as_deref().unwrap_or_default(),
+            if row.is_dealt { "" } else { ", or let faster threads take more, as schedule(dynamic) does" }
+        ),
+        Cause::UnevenWork => format!(
+            "At {place} some threads have more work than others, and no machine is slow: share it out evenly, or let each \
+             thread take the next piece when it is free, as schedule(dynamic) does."
+        ),
+        Cause::FewChunks => format!(
+            "At {place} the threads wait for the last chunks of a dynamic loop: cut it into more and smaller ones, or put \
+             the longest first."
+        ),
+        Cause::ManyAtomics => format!(
+            "A thread waits {} times for the atomic at {place}, which takes round trips: gather its changes privately or \
+             by a reduction, and change the shared word once after the loop.",
+            show_count(passes)
         ),
         Cause::Interleaving => format!(
             "Each pass of {place} moves {bytes}, more than a machine's share of {data}: give each thread one contiguous \
@@ -142,7 +163,7 @@ mod tests {
 
     fn late(seconds: f64) -> Row {
         let row = Row::sample(Kind::Barrier, [4.0, seconds, 0.0, 0.0, 0.0]);
-        Row { slowest_host: Some("h3".into()), ..passed(row, 5.0, 0.0) }
+        Row { slowest_host: Some("h3".into()), is_host_slow: true, ..passed(row, 5.0, 0.0) }
     }
 
     #[test]
@@ -151,6 +172,9 @@ mod tests {
         let locking = || Row { lock: Some(1), ..Row::sample(Kind::Call, [1.0, 0.0, 0.0, 7.0, 0.0]) };
         let meeting = Row::sample(Kind::Region, [0.1, 0.1, 0.2, 0.0, 7.0]);
         assert_advised(late(4.0), "At p.c:1 the others wait for h3");
+        assert_advised(Row { is_host_slow: false, ..late(4.0) }, "some threads have more work");
+        assert_advised(Row { is_host_slow: false, is_dealt: true, ..late(4.0) }, "more and smaller");
+        assert_advised(passed(Row { kind: Kind::Atomic, ..locking() }, 100.0, 80e3), "for the atomic at");
         assert_advised(passed(faulting(Kind::Region), 12.0, 64.0 * MIB), "schedule(static, 1)");
         assert_advised(passed(faulting(Kind::Region), 12.0, 12.0 * MIB), "share out every loop");
         assert_advised(passed(faulting(Kind::Region), 1.0, MIB), "in one piece");
@@ -178,8 +202,7 @@ mod tests {
 
     #[test]
     fn losses_with_no_known_cause_get_no_advice() {
-        assert_eq!(advice(&[Row { slowest_host: None, ..late(4.0) }]), None);
-        assert_eq!(for_rows(&[late(4.0)], 10.0, 1, Regime::Stop), None);
+        assert!(!for_rows(&[late(4.0)], 10.0, 1, Regime::Stop).unwrap().contains("h3"));
         assert_eq!(advice(&[passed(Row::sample(Kind::Barrier, [6.0, 0.5, 0.5, 0.0, 2.0]), 5.0, 3e3)]), None);
         assert_eq!(
             advice(&[passed(Row::sample(Kind::SerialFault, [0.0, 0.0, 5.0, 0.0, 0.0]), 1.0, 3e3)]),

@@ -8,7 +8,7 @@ use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Site;
 use lockclock_sys::source::Lines;
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::Path;
 
@@ -49,6 +49,10 @@ pub struct Row {
     pub faults_at: Option<String>,
     /// The machine that most of the imbalance was spent waiting for, if there is one.
     pub slowest_host: Option<String>,
+    /// Whether most of the imbalance was spent waiting for machines that compute more slowly than the others. That is then the worst.
+    pub is_host_slow: bool,
+    #[serde(skip)]
+    pub is_dealt: bool,
     #[serde(skip)]
     pub lock: Option<u64>,
     #[serde(skip)]
@@ -103,6 +107,7 @@ struct Reader<'a> {
     files: BTreeMap<u32, Option<Lines>>,
     /// The part of the wall time that one worker's time stands for.
     weight: f64,
+    slow_hosts: BTreeSet<&'a str>,
 }
 
 impl Table {
@@ -113,7 +118,12 @@ impl Table {
         // The compiler makes several instructions of one line.
         let mut by_name = BTreeMap::<_, profile::Row>::new();
         for (place, sums) in sums {
-            let kind = if sums.allocates { Kind::Allocation } else { place.kind };
+            let kind = match sums.lock {
+                _ if sums.allocates => Kind::Allocation,
+                // The runtime's locks for atomic words have odd names.
+                Some(lock) if !lock.is_multiple_of(2) => Kind::Atomic,
+                _ => place.kind,
+            };
             by_name.entry((kind, reader.line(&[place.site]))).or_default().merge(sums);
         }
         let mut rows: Vec<_> =
@@ -152,12 +162,25 @@ fn blame_holders(rows: &mut [Row]) {
     }
 }
 
+/// The machines with a node whose pace explains over half of all the time that others have waited for it.
+fn slow_hosts<'a, 's>(
+    profile: &Profile,
+    setting: &'a Setting,
+    sums: impl Iterator<Item = &'s profile::Row> + Clone,
+) -> BTreeSet<&'a str> {
+    let paces = Vec::from_iter(profile.paces.values().copied());
+    let awaited = |slot| sums.clone().filter_map(|row| row.laggards.get(slot)).sum::<u64>();
+    let slow = profile.paces.iter().filter(|(slot, pace)| pace.delay_among(&paces) > awaited(*slot) / 2);
+    slow.map(|(&slot, _)| setting.host(slot)).collect()
+}
+
 impl<'a> Reader<'a> {
     fn new<'s>(
         profile: &'a Profile,
         setting: &'a Setting,
-        sums: impl Iterator<Item = &'s profile::Row>,
+        sums: impl Iterator<Item = &'s profile::Row> + Clone,
     ) -> Self {
+        let slow_hosts = slow_hosts(profile, setting, sums.clone());
         use Measure::{Barrier, Computing, Faults, Imbalance, Locks};
         let weight = match setting.job.mode {
             Mode::Ranks(ranks) => 1.0 / f64::from(ranks),
@@ -170,7 +193,7 @@ impl<'a> Reader<'a> {
                 profile.threaded as f64 / room.max(times.sum()).max(1) as f64
             }
         };
-        Self { profile, setting, names: Names::new(setting), files: BTreeMap::new(), weight }
+        Self { profile, setting, names: Names::new(setting), files: BTreeMap::new(), weight, slow_hosts }
     }
 
     fn weigh(&self, sums: &profile::Row, measure: Measure) -> f64 {
@@ -207,6 +230,9 @@ impl<'a> Reader<'a> {
             heaviest(sums.faults.iter().map(|(fault, &time)| (self.line(&[fault.site]), time)), 0.0)
                 .flatten();
         let laggards = sums.laggards.iter().map(|(&slot, &time)| (self.setting.host(slot), time));
+        let slow = laggards.clone().filter(|(host, _)| self.slow_hosts.contains(host));
+        let is_host_slow = 2 * slow.clone().map(|(_, time)| time).sum::<u64>() > sums.laggards.values().sum();
+        let slowest_host = if is_host_slow { heaviest(slow, 0.0) } else { heaviest(laggards, 0.75) };
         Row {
             kind,
             place,
@@ -215,7 +241,9 @@ impl<'a> Reader<'a> {
             data,
             data_bytes,
             faults_at,
-            slowest_host: heaviest(laggards, 0.75).map(String::from),
+            slowest_host: slowest_host.map(String::from),
+            is_host_slow,
+            is_dealt: sums.is_dealt,
             lock: sums.lock,
             held_s: sums.held as f64 * NANOSECOND,
         }
@@ -253,6 +281,7 @@ impl Row {
             Kind::End => "workers, up to their end".into(),
             Kind::Call if self.lock.is_some() => format!("the lock at {place}"),
             Kind::Call => format!("the call at {place}"),
+            Kind::Atomic => format!("the atomic at {place}"),
             Kind::Allocation => format!("the allocation at {place}"),
             Kind::Discard => format!("giving back freed memory, at {place}"),
             Kind::Serial if self.place.is_none() => "main alone, up to its end".into(),
@@ -276,7 +305,8 @@ impl Row {
         if let Some(host) = &self.slowest_host
             && times.imbalance_s > times.lost_s / 2.0
         {
-            text += &format!("; waiting for {host}");
+            text +=
+                &format!("; waiting for {host}{}", if self.is_host_slow { ", which is slow" } else { "" });
         }
         text
     }
@@ -335,6 +365,8 @@ mod tests {
                 data_bytes: None,
                 faults_at: None,
                 slowest_host: None,
+                is_host_slow: false,
+                is_dealt: false,
                 lock: None,
                 held_s: 0.0,
             }

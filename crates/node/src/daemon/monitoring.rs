@@ -127,6 +127,9 @@ impl Daemon<'_> {
     pub(super) fn sample_if_due(&mut self) {
         if self.workers.recorder.as_mut().is_some_and(Recorder::poll_due) && !self.launcher.is_behind() {
             self.sample();
+            if self.profiler.as_ref().is_some_and(Profiler::wants_pace) {
+                self.look_at_pace();
+            }
             if let Some(update) = self.profiler.as_mut().filter(|it| it.is_due()).map(Profiler::take_update) {
                 match self.gatherer() {
                     Some(gatherer) => self.send_out_of_band(gatherer, &OutOfBand::Profile(update)),
@@ -139,10 +142,17 @@ impl Daemon<'_> {
     /// Makes the profile's last update, before the workers are stopped.
     pub(super) fn end_profile(&mut self) {
         self.sample();
+        self.look_at_pace();
         let Some(update) = self.profiler.take().map(|mut it| it.take_update()) else { return };
         match self.gatherer() {
             Some(_) => self.last_update = Some(update),
             None => self.launcher.tell(Notice::Profile(update)),
+        }
+    }
+
+    fn look_at_pace(&mut self) {
+        if let Some(profiler) = &mut self.profiler {
+            profiler.look_at_pace(&Vec::from_iter(self.workers.states().iter().map(|worker| worker.pid)));
         }
     }
 

@@ -21,6 +21,8 @@ pub struct Phase {
     pub bytes: u64,
     /// The bytes that its barrier brought `main` unasked, because `main` keeps reading them alone at that location.
     pub pushed: Option<(Location, u64)>,
+    /// Whether it has been dealt chunks of a loop.
+    pub is_dealt: bool,
     /// What belongs to the location where the phase ends.
     own: Charge,
     /// What belongs to the sections and other calls on the way.
@@ -117,7 +119,7 @@ impl Episode {
             None => (self.total_duration / arrived, phase.bytes, None),
         };
         let excess = (phase.computing() * self.waiters).saturating_sub(self.waiters_computing) / arrived;
-        let Phase { mut own, others, busy, .. } = phase;
+        let Phase { mut own, others, busy, is_dealt, .. } = phase;
         let imbalance = excess.min(own.cost[Computing]);
         own.cost[Computing] -= imbalance;
         own.cost[Imbalance] += imbalance;
@@ -134,6 +136,7 @@ impl Episode {
             }
             profile.row(reader).of_job[Passes] += 1;
         }
+        profile.row(location).is_dealt |= is_dealt;
         profile.work += self.total_computing;
         *profile.row(location).laggards.entry(slot).or_default() += imbalance;
         for (location, Charge { cost, fault }) in others.into_iter().chain([(location, own)]) {

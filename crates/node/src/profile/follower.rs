@@ -246,6 +246,7 @@ impl Follower {
             }
             Note::RegionEnd => drop(self.regions.pop()),
             Note::Idle => (self.role, self.phase) = (Role::Idle, Phase::default()),
+            Note::Dealt => self.phase.is_dealt = true,
             Note::Paused(is_paused) => self.is_paused = is_paused,
             Note::Allocation { sites, ref range } => {
                 profile.add_allocation(range.start, range.end, sites);

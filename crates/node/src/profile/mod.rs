@@ -8,9 +8,11 @@
 mod cost;
 mod episode;
 mod follower;
+mod pace;
 mod row;
 
 pub use cost::{Cost, Measure};
+pub use pace::Pace;
 pub use row::{Fault, Kind, Location, Row};
 
 use crate::plan::Plan;
@@ -20,6 +22,7 @@ use follower::Follower;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::channel::{Change, Flow, Site, State};
+use pace::Pacer;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -28,6 +31,9 @@ use std::collections::BTreeMap;
 pub const BULK: u64 = 256 << 10;
 /// The nanoseconds between two of a node's updates. A job that is killed loses that much of its profile.
 const UPDATE_GAP: u64 = 100_000_000;
+/// And between two looks at its [`Pace`], once it has made so many.
+const PACE_GAP: u64 = 500_000_000;
+const EAGER_LOOKS: u64 = 10;
 /// Episodes that wait for more members. With more, as after a worker's death, all are settled as they are.
 const MAX_UNSETTLED: usize = 1 << 16;
 /// Allocations that are remembered. Further ones have no name.
@@ -50,6 +56,8 @@ pub struct Profile {
     pub files: BTreeMap<u32, String>,
     /// By its start, the end of the latest allocation there, and the locations that asked for it.
     pub allocations: BTreeMap<u64, (u64, [Option<Site>; 2])>,
+    /// That of each node that has had workers.
+    pub paces: BTreeMap<Slot, Pace>,
     unsettled: FxHashMap<u64, Episode>,
 }
 
@@ -61,6 +69,7 @@ impl Profile {
         self.main_threaded += other.main_threaded;
         self.threads = self.threads.max(other.threads);
         self.files.extend(other.files);
+        other.paces.into_iter().for_each(|(slot, pace)| self.paces.entry(slot).or_default().merge(pace));
         other
             .allocations
             .into_iter()
@@ -125,6 +134,9 @@ pub(crate) struct Profiler {
     /// The time and the node's flow at the latest sample.
     now: (u64, Flow),
     due: u64,
+    pacer: Pacer,
+    looks: u64,
+    look_due: u64,
 }
 
 impl Profiler {
@@ -141,6 +153,9 @@ impl Profiler {
             profile,
             now: Default::default(),
             due: 0,
+            pacer: Pacer::default(),
+            looks: 0,
+            look_due: 0,
         }
     }
 
@@ -158,6 +173,19 @@ impl Profiler {
 
     pub fn is_due(&self) -> bool {
         self.now.0 >= self.due
+    }
+
+    pub fn wants_pace(&self) -> bool {
+        self.now.0 >= self.look_due
+    }
+
+    /// Looks at how fast the workers with these processes have been able to compute.
+    pub fn look_at_pace(&mut self, processes: &[u32]) {
+        if !processes.is_empty() {
+            self.looks += 1;
+            self.profile.paces.entry(self.slot).or_default().merge(self.pacer.look(processes));
+        }
+        self.look_due = self.now.0 + if self.looks < EAGER_LOOKS { UPDATE_GAP } else { PACE_GAP };
     }
 
     pub fn take_update(&mut self) -> Box<Update> {

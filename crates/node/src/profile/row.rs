@@ -30,6 +30,8 @@ pub enum Kind {
     End,
     /// A lock is taken and its section run, or some other call is made.
     Call,
+    /// An atomic is changed, or a fence made.
+    Atomic,
     /// The calls that an allocation makes.
     Allocation,
     /// Freed memory is discarded, at the `free` or at the next synchronisation.
@@ -70,6 +72,8 @@ pub struct Row {
     pub held: u64,
     /// Whether the program allocates memory here.
     pub allocates: bool,
+    /// Whether the chunks of a loop that ends here have been dealt to whoever was free.
+    pub is_dealt: bool,
 }
 
 impl Row {
@@ -82,6 +86,7 @@ impl Row {
         self.lock = self.lock.or(other.lock);
         self.held += other.held;
         self.allocates |= other.allocates;
+        self.is_dealt |= other.is_dealt;
     }
 
     pub(super) fn add_faults(&mut self, mut fault: Fault, time: u64) {

@@ -1,6 +1,7 @@
 //! The cores that a worker may run on.
 
 use super::program::program;
+use lockclock::runtime;
 use rustix::process::getppid;
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use std::env;
@@ -15,7 +16,13 @@ pub fn cores() -> u32 {
 
 /// Those of all its machines.
 pub fn processors() -> u32 {
-    cores() * u32::from(program().machines)
+    on_all_machines(cores())
+}
+
+/// The same, for a count of this machine's processors.
+pub fn on_all_machines(here: u32) -> u32 {
+    let job = &runtime::welcome().job;
+    if job.crews.differ() { job.places() } else { here * u32::from(program().machines) }
 }
 
 /// Gives this worker back its node's cores. Each worker loads libgomp, and so all would be bound to the first.

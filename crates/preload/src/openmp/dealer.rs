@@ -15,7 +15,7 @@ use super::schedule::share;
 use super::team::Team;
 use crate::base::context::ProcessWide;
 use crate::{remote, synchronisation};
-use lockclock::runtime::{Deadline, ordering, own_time};
+use lockclock::runtime::{self, Deadline, Note, ordering, own_time};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -80,6 +80,9 @@ impl Hand {
     /// Gives what is left of this member's block.
     fn leave(&self, team: Team, chunks: u64, verdict: Verdict, dealt: u64) -> Range<u64> {
         team.history(|history| history.deals.end(self.name, self.deal, verdict));
+        if dealt == chunks {
+            runtime::note(Note::Dealt);
+        }
         let Range { start, end } = block(team, chunks);
         start.max(dealt)..end
     }

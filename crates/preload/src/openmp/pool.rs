@@ -84,7 +84,7 @@ fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
     if depth > 0 {
         return Some(GIVEN_PLACE.get().copied().flatten().unwrap_or(job.place_of(*worker)));
     }
-    let places = u64::from(job.slots()) * u64::from(job.workers_per_node.get());
+    let places = u64::from(job.places());
     let (number, size) = (u64::from(team.number), u64::from(team.size));
     let room = if settings.max_active_levels > 1 { places.max(size) } else { size };
     if *worker == MAIN { Some(Place((number * room / size) as u32)) } else { None }

@@ -105,7 +105,7 @@ fn warn_of_idle_machines(threads: u32) {
     if *worker != MAIN || machines == 1 || threads == 1 {
         return;
     }
-    let places = u32::from(job.slots()) * u32::from(job.workers_per_node.get());
+    let places = job.places();
     if threads <= places / 2 {
         runtime::warn(format_args!(
             "OMP_NUM_THREADS={threads} leaves half of the {machines} machines idle, or more; unset it, or set it to {places}"

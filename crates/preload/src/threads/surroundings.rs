@@ -2,8 +2,8 @@
 //! The part whose later changes it follows too is in [`crate::services::settings`].
 
 use crate::base::context::in_program;
+use crate::base::cores;
 use crate::base::interposers::interposers;
-use crate::base::program::program;
 use crate::base::signals;
 use crate::services::settings::Settings;
 use crate::trap::thread_ids;
@@ -71,7 +71,7 @@ interposers! {
     /// Programs size their teams by the number of processors, so that counts those of every machine.
     fn [sysconf](name: c_int) -> c_long as real
         where [libc::_SC_NPROCESSORS_ONLN, libc::_SC_NPROCESSORS_CONF].contains(&name) && in_program()
-        => real(name) * c_long::from(program().machines);
+        => u32::try_from(real(name)).map_or(-1, |here| cores::on_all_machines(here).into());
     fn [get_nprocs]() -> c_int => sysconf(libc::_SC_NPROCESSORS_ONLN) as c_int;
     fn [get_nprocs_conf]() -> c_int => sysconf(libc::_SC_NPROCESSORS_CONF) as c_int;
 }

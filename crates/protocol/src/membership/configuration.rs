@@ -5,6 +5,7 @@
 //! sent only after Raft has committed it, so every node's list is a prefix of the same list.
 
 use super::placement::Placement;
+use crate::types::crews::Crews;
 use crate::types::job::Job;
 use crate::types::view::{Member, View};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot};
@@ -179,8 +180,8 @@ impl Configuration {
     }
 
     /// Takes what the job's formation settled. No view depends on it.
-    pub fn adopt(&mut self, formation: Formation) {
-        self.job.workers_per_node = formation.workers_per_node;
+    pub fn adopt(&mut self, formation: Formation, crews: Crews) {
+        (self.job.workers_per_node, self.job.crews) = (formation.workers_per_node, crews);
     }
 
     pub fn majority(&self) -> usize {

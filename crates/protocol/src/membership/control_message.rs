@@ -2,6 +2,7 @@
 //! repeated or late. The sender repeats each until it sees the effect.
 
 use super::configuration::{Configuration, Formation, Generation, ViewChange};
+use crate::types::crews::Crews;
 use crate::types::job::{Ending, Job};
 use crate::{Epoch, Machine, NodeId, ShardId, Time};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ pub enum ControlMessage {
     },
     /// The job is running, and was made by this formation. Processes that promised to join it are its founders;
     /// any other must join as a new member.
-    Running(Formation, ViewChanges),
+    Running(Formation, Crews, ViewChanges),
     /// The process with this boot number will never be let in.
     Refused {
         boot: u64,

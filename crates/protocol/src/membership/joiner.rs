@@ -11,9 +11,11 @@ use super::configuration::Formation;
 use super::control_message::{ControlMessage, JoinRequest, ViewChanges};
 use super::step::Step;
 use super::timing::FORMATION_PATIENCE;
+use crate::types::crews::Crews;
 use crate::types::job::{Ending, Job};
 use crate::{NodeId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
 use std::time::Duration;
 use tracing::debug;
 
@@ -47,8 +49,9 @@ pub struct Joiner {
     attempts: u16,
     join_request_at: Time,
     give_up_at: Time,
-    /// In slot 0: when each slot last promised.
-    promised: BTreeMap<Slot, Time>,
+    /// In slot 0: when each slot last promised, and how many workers it takes. Once all have, those numbers are settled.
+    promised: BTreeMap<Slot, (Time, NonZeroU16)>,
+    crews: Option<Crews>,
     /// In slot 0: why the job cannot be formed.
     refusal: Option<String>,
 }
@@ -112,15 +115,15 @@ impl Joiner {
                 self.request_to_join(from, step);
             }
             // It has told of no view change yet, so no slot has been open to it.
-            ControlMessage::Running(formation, _) if self.only_founds && self.promise != Some(formation) => {
+            ControlMessage::Running(formation, ..) if self.only_founds && self.promise != Some(formation) => {
                 return Some(Entry::Refused(Ending::RUNS_ALREADY.into()));
             }
-            ControlMessage::Running(formation, news) => {
+            ControlMessage::Running(formation, crews, news) => {
                 if self.running.replace(formation).is_none() {
                     self.give_up_at = self.give_up_at + VACANCY_TIMEOUTS * step.timing.promise;
                 }
                 self.seen_running = step.now;
-                step.configuration.adopt(formation);
+                step.configuration.adopt(formation, crews);
                 return self.catch_up(from, news, step);
             }
             ControlMessage::Refused { boot, reason } if boot == self.boot => {
@@ -159,11 +162,15 @@ impl Joiner {
         } else if join_request.promise.is_none() {
             outbox.push_back((from, ControlMessage::Call { boot: join_request.boot, formation }));
         } else if join_request.promise == Some(formation) {
-            if self.promised.insert(from, now).is_none() {
+            if self.promised.insert(from, (now, join_request.job.workers_per_node)).is_none() {
                 debug!(slot = from.0, missing = self.missing(job, now).count(), "a slot has checked in");
             }
             if self.missing(job, now).next().is_none() {
-                let running = |slot| (Slot(slot), ControlMessage::Running(formation, ViewChanges::default()));
+                let workers = Vec::from_iter(self.promised.values().map(|&(_, workers)| workers));
+                let crews = self.crews.get_or_insert_with(|| Crews::new(&workers));
+                let running = |slot| {
+                    (Slot(slot), ControlMessage::Running(formation, crews.clone(), ViewChanges::default()))
+                };
                 outbox.extend((0..job.slots()).map(running));
             }
         }
@@ -172,7 +179,7 @@ impl Joiner {
     fn missing(&self, job: &Job, now: Time) -> impl Iterator<Item = Slot> {
         (0..job.slots())
             .map(Slot)
-            .filter(move |slot| self.promised.get(slot).is_none_or(|&at| now - at > PROMISE_LIFE))
+            .filter(move |slot| self.promised.get(slot).is_none_or(|&(at, _)| now - at > PROMISE_LIFE))
     }
 
     fn why_not(&self, step: &Step) -> String {
@@ -212,6 +219,7 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
             cache,
             limits,
             racks: _,
+            crews: _,
         } = job;
         [
             format!("{machines} machines"),

@@ -262,7 +262,11 @@ impl LocalMember {
             {
                 policy.handle_applicant(from, join_request.boot);
             }
-            ControlMessage::Running(self.formation, ViewChanges::after(join_request.known, configuration))
+            ControlMessage::Running(
+                self.formation,
+                job.crews.clone(),
+                ViewChanges::after(join_request.known, configuration),
+            )
         } else {
             let reason = mismatch(from, &join_request.job, job);
             ControlMessage::Refused { boot: join_request.boot, reason }

@@ -1,5 +1,6 @@
 //! What every node of a job agrees on from the start, and how a job ends.
 
+use super::crews::Crews;
 use super::racks::{Racks, Ring};
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ pub struct Job {
     /// Nodes on each machine.
     pub nodes_per_host: u16,
     /// Consecutive workers that stay together on one node. Machines may differ in their default for this, so
-    /// each node takes it from slot 0 as the job is formed.
+    /// each node takes it from slot 0 as the job is formed, and then has their [`Self::crews`].
     pub workers_per_node: NonZeroU16,
     /// Whether `main` takes the first place among the threads.
     pub count_main: bool,
@@ -39,21 +40,24 @@ pub struct Job {
     /// Only what is encoded [`with_racks`] has them. They would not fit into a packet, and nothing on disk depends on them.
     #[serde(skip)]
     pub racks: Racks,
+    /// Likewise. Each node's own [`Self::workers_per_node`], once the job has been formed.
+    #[serde(skip)]
+    pub crews: Crews,
 }
 
-/// For `#[serde(with)]`: a job as its command tells it to wardens and nodes.
+/// For `#[serde(with)]`: a job as its command tells it to wardens and nodes, and a node to its workers.
 pub mod with_racks {
     use super::Job;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     /// Encodes it.
     pub fn serialize<S: Serializer>(job: &Job, serializer: S) -> Result<S::Ok, S::Error> {
-        (job, &job.racks).serialize(serializer)
+        (job, &job.racks, &job.crews).serialize(serializer)
     }
 
     /// Decodes it.
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Job, D::Error> {
-        Deserialize::deserialize(deserializer).map(|(job, racks)| Job { racks, ..job })
+        Deserialize::deserialize(deserializer).map(|(job, racks, crews)| Job { racks, crews, ..job })
     }
 }
 
@@ -87,7 +91,8 @@ impl Job {
 
     /// Whether nodes with these settings can be in one job.
     pub fn agrees_with(&self, other: &Self) -> bool {
-        *self == Self { workers_per_node: self.workers_per_node, racks: self.racks.clone(), ..other.clone() }
+        let (racks, crews) = (self.racks.clone(), self.crews.clone());
+        *self == Self { workers_per_node: self.workers_per_node, racks, crews, ..other.clone() }
     }
 
     /// Its machines, for the placing of a shard's copies.
@@ -100,9 +105,20 @@ impl Job {
         self.ring().spread().into_iter().map(|place| Machine(place as u16)).collect()
     }
 
+    /// How many workers fill every node once.
+    pub fn places(&self) -> u32 {
+        let alike = u32::from(self.slots()) * u32::from(self.workers_per_node.get());
+        self.crews.places().map_or(alike, |places| places.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// How many nodes have had their turn before a place is dealt.
+    pub fn turn_of_place(&self, Place(place): Place) -> u32 {
+        self.crews.turn_of(place).unwrap_or(place / u32::from(self.workers_per_node.get()))
+    }
+
     /// The slot to which a place is dealt.
-    pub fn slot_of_place(&self, Place(place): Place) -> Slot {
-        Slot((place / u32::from(self.workers_per_node.get()) % u32::from(self.slots())) as u16)
+    pub fn slot_of_place(&self, place: Place) -> Slot {
+        Slot((self.turn_of_place(place) % u32::from(self.slots())) as u16)
     }
 
     /// A worker's place, unless its creator names another.
@@ -175,6 +191,7 @@ pub struct Welcome {
     /// Who the process is.
     pub worker: WorkerId,
     /// What it is part of.
+    #[serde(with = "with_racks")]
     pub job: Job,
     /// What a thread's creator handed over. Empty for ranks and `main`.
     pub start: Vec<u8>,

@@ -3,6 +3,7 @@
 pub mod bias;
 pub mod byte_set;
 pub mod call;
+pub mod crews;
 pub(crate) mod ids;
 pub mod job;
 pub mod labels;

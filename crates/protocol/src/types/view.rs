@@ -70,7 +70,7 @@ impl View {
     /// The node for a worker in this place. Only the places of a vacant slot move, and neighbours move together.
     pub fn node_for(&self, place: Place, job: &Job) -> NodeId {
         let slot = job.slot_of_place(place);
-        let turn = (place.0 / u32::from(job.workers_per_node.get())) as usize;
+        let turn = job.turn_of_place(place) as usize;
         let stand_in = &self.members[turn % self.members.len()];
         self.members.iter().find(|member| member.slot == slot).unwrap_or(stand_in).id
     }

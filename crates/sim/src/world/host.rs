@@ -3,8 +3,8 @@
 use super::memory::SharedImage;
 use super::{Event, Setup, Station, World};
 use crate::{Dice, trace};
+use lockclock_protocol::job::Ending;
 use lockclock_protocol::job::Shortage;
-use lockclock_protocol::job::{Ending, Job};
 use lockclock_protocol::node::{self, Node, Transmit};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
@@ -67,9 +67,7 @@ impl World {
     pub(super) fn boot(&mut self, slot: Slot) {
         let (boot, now) = (self.dice.roll(0..=u64::MAX), self.host(slot).clock.read(self.now()));
         trace::set_actor(trace::Actor::Node(slot));
-        // Every machine would choose otherwise, and slot 0's choice must prevail.
-        let workers_per_node = self.job().workers_per_node.saturating_add(slot.0);
-        let job = Job { workers_per_node, ..self.job().clone() };
+        let job = self.job().clone();
         let image = SharedImage::default();
         self.host_mut(slot).image = image.clone();
         let mut node = Node::new(slot, job, Box::new(image), boot, self.setup.packet_limit, now)

@@ -74,6 +74,7 @@ impl Story {
             cache: None,
             limits: lockclock_protocol::Limits { neighbourhood_bits: 0, ..Default::default() },
             racks: Default::default(),
+            crews: Default::default(),
         };
         Setup {
             job,

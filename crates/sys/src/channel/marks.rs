@@ -96,6 +96,8 @@ pub enum Note {
     },
     /// It is an OpenMP thread that waits for a region.
     Idle,
+    /// It leaves a loop whose chunks have gone to whoever was free.
+    Dealt,
     /// It begins or ceases to stand still for a checkpoint.
     Paused(bool),
     /// The program is given some memory.
