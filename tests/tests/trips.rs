@@ -22,3 +22,10 @@ fn a_chunk_takes_one_trip_and_fresh_memory_none() {
         ("later_malloc", 2),
     ]);
 }
+
+/// Each of the 120 draws of a round took the generator's lock, and a trip or more in which no other thread could draw.
+#[test]
+fn threads_that_compute_for_long_between_calls_of_rand_take_no_turns() {
+    let counts = Constructs::new("dealing.c", &[]).count(4, 1, &["slow_draws"]);
+    assert!(counts.least("slow_draws") < 100, "{:?}", counts.hops);
+}

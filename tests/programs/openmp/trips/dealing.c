@@ -39,9 +39,16 @@ static void later_malloc(int round) {
     }
 }
 
+/* Each thread's work for a number is longer than a round trip. */
+static void slow_draws(int round) {
+#pragma omp parallel
+    for (int i = 0; i < 30; i++) usleep(20000 + rand() % 2);
+}
+
 int main(int count, char **words) {
     OFFER(two_chunks_each);
     OFFER(first_malloc);
     OFFER(first_malloc_and_store);
     OFFER(later_malloc);
+    OFFER(slow_draws);
 }

@@ -3,12 +3,15 @@
 //! A round trip for each number would make a simulation thousands of times slower. So a thread that draws many *borrows* the
 //! generator, and steps a copy in its own process until it synchronises or another thread recalls it.
 //!
-//! Why it is safe. The record names the one borrower, and whoever takes its lock first has that borrower's deputy end the
+//! Why it is safe. The record names the one borrower, and whoever takes its lock first has that borrower end the
 //! loan and send the state. So there is one state at any time, and no number is passed over or drawn twice. A borrower that dies
 //! takes with it only draws since it last synchronised, of which nothing was saved.
 //!
-//! A recall takes several round trips, in which nobody draws. So a thread that has lost the generator in the midst of its draws leaves it
-//! with the others for a while, as long as they go on drawing. That changes only when it asks, and it holds no lock of ours meanwhile.
+//! A recall takes several round trips, in which nobody draws. So the others leave the generator where it is, and draw from it as *guests*, for
+//! one round trip each and all at once. A guest borrows it only if it draws faster than that, and the borrower does not.
+//!
+//! A borrower's death would take its guests' draws along, which may have been saved. So where workers are outlived there are none. There a
+//! thread that has lost the generator in the midst of its draws leaves it with the others for a while, as long as they go on drawing.
 
 mod additive;
 
@@ -128,6 +131,18 @@ pub struct Sequence<T: Generator> {
     loan: ProcessWide<Option<Loan<T::Copy>>>,
     /// How many numbers this thread has drawn under the record's lock since it last synchronised.
     draws: AtomicUsize,
+    guest: Solo<Option<Guest>>,
+}
+
+/// What a thread knows of the borrower from whom it has last drawn.
+#[derive(Clone, Copy)]
+struct Guest {
+    host: WorkerId,
+    /// How many numbers that had drawn itself, and when this thread heard so.
+    hosts_draws: u64,
+    heard: Duration,
+    /// Whether the generator would give more numbers here than there.
+    wants_loan: bool,
 }
 
 #[repr(C)]
@@ -137,10 +152,35 @@ struct Lendable<T> {
     borrower: u32,
 }
 
+impl<T> Lendable<T> {
+    fn borrower(&self) -> Option<WorkerId> {
+        self.borrower.checked_sub(1).map(WorkerId)
+    }
+}
+
+/// What a thread asks of the borrower. Only one that holds the record's lock may ask for the state.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Wish {
+    Number,
+    State,
+    /// A number, unless the borrower has no more use for the state.
+    Either,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Served<C> {
+    /// With the count of the borrower's own draws.
+    Number(u64, u64),
+    /// The loan is over.
+    State(C),
+}
+
 /// It stays once it is over, since the thread that has recalled it may die before it has saved the state.
 struct Loan<C> {
     state: C,
     draws: u64,
+    /// Its thread is about to give it back.
+    is_spent: bool,
     /// When it was recalled, and by whom.
     end: Option<(Duration, WorkerId)>,
     /// How long it took to get, and how long this thread was ready to wait before it asked.
@@ -154,7 +194,7 @@ impl<T: Generator> Sequence<T> {
     const unsafe fn at(place: Place) -> Self {
         // SAFETY: the caller's promise.
         let record = unsafe { Record::at(place) };
-        Self { record, loan: ProcessWide::new(None), draws: AtomicUsize::new(0) }
+        Self { record, loan: ProcessWide::new(None), draws: AtomicUsize::new(0), guest: Solo::new() }
     }
 
     pub fn draw(&'static self) -> u64 {
@@ -163,20 +203,86 @@ impl<T: Generator> Sequence<T> {
         }
         self.with_loan(T::step_copy).unwrap_or_else(|| {
             let began = clock::now();
-            let turn = self.await_turn();
-            let asked = clock::now();
-            let number = self.with_record(|Lendable { state, borrower }| {
-                let number = state.step();
-                if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS && !is_child() {
-                    let (state, cost) = (state.copy(), clock::now().saturating_sub(asked));
-                    self.loan.with(move |loan| *loan = Some(Loan { state, draws: 0, end: None, cost, turn }));
-                    *borrower = me().0 + 1;
-                }
-                number
-            });
+            let number = if is_child() || runtime::welcome().job.outlives_workers() {
+                let (turn, asked) = (self.await_turn(), clock::now());
+                self.with_record(|record| self.step(record, asked, turn, false))
+            } else {
+                self.draw_with_others()
+            };
             note_wait(clock::now().saturating_sub(began));
             number
         })
+    }
+
+    /// Draws as a guest, unless nobody has a use for the generator, or this thread is to take it from its last host.
+    fn draw_with_others(&'static self) -> u64 {
+        let guest = self.guest.with(|guest| *guest);
+        if let Some(Guest { host, wants_loan: false, .. }) = guest
+            && let Some(Served::Number(number, _)) = self.ask(host, Wish::Number)
+        {
+            return number;
+        }
+        let (idle_host, asked) = (guest.filter(|it| it.wants_loan).map(|it| it.host), clock::now());
+        self.guest.with(Option::take);
+        self.record.with(|record| {
+            let wish = if record.borrower() == idle_host { Wish::State } else { Wish::Either };
+            record.state.begin_use(false);
+            self.recall(record, wish).unwrap_or_else(|| {
+                let number = self.step(record, asked, Duration::ZERO, guest.is_some());
+                record.state.contents().into_iter().for_each(Contents::store);
+                number
+            })
+        })
+    }
+
+    /// Asks a borrower, and notes what a guest learns by that. `None` if it has nothing to give.
+    fn ask(&'static self, host: WorkerId, wish: Wish) -> Option<Served<T::Copy>> {
+        let (asked, address) = (clock::now(), std::ptr::from_ref(self).expose_provenance());
+        let served = remote::ask_briefly(host, Self::serve, (address, me(), wish))??;
+        if let Served::Number(_, hosts_draws) = served {
+            let heard = clock::now();
+            let is_eager = move |last: Guest| asked.saturating_sub(last.heard) < heard.saturating_sub(asked);
+            let is_idle = move |last: Guest| last.host == host && hosts_draws <= last.hosts_draws + 1;
+            self.guest.with(move |guest| {
+                let wants_loan = guest.is_some_and(|last| is_idle(last) && is_eager(last));
+                *guest = Some(Guest { host, hosts_draws, heard, wants_loan });
+            });
+        }
+        Some(served)
+    }
+
+    /// For the borrower's process.
+    fn serve((address, asker, wish): (usize, WorkerId, Wish)) -> Option<Served<T::Copy>> {
+        // SAFETY: it is a static of this library, which lies at one address in every worker.
+        unsafe { &*(address as *const Self) }.loan.with(|loan| {
+            let loan = loan.as_mut()?;
+            match wish {
+                Wish::Number | Wish::Either if loan.end.is_none() && !loan.is_spent => {
+                    Some(Served::Number(T::step_copy(&mut loan.state), loan.draws))
+                }
+                Wish::Number => None,
+                Wish::Either | Wish::State => {
+                    loan.end = Some((clock::now(), asker));
+                    Some(Served::State(loan.state.clone()))
+                }
+            }
+        })
+    }
+
+    /// Draws from the record, and borrows the generator if that is wanted, or this thread has drawn often.
+    fn step(&self, record: &mut Lendable<T>, asked: Duration, turn: Duration, borrows: bool) -> u64 {
+        let number = record.state.step();
+        if borrows {
+            self.draws.fetch_max(SINGLE_DRAWS, Relaxed);
+        }
+        if self.draws.fetch_add(1, Relaxed) >= SINGLE_DRAWS && !is_child() {
+            let (state, cost) = (record.state.copy(), clock::now().saturating_sub(asked));
+            self.loan.with(move |loan| {
+                *loan = Some(Loan { state, draws: 0, is_spent: false, end: None, cost, turn })
+            });
+            record.borrower = me().0 + 1;
+        }
+        number
     }
 
     pub fn seed<R>(&'static self, change: impl FnOnce(&mut T) -> R) -> R {
@@ -231,7 +337,7 @@ impl<T: Generator> Sequence<T> {
         let (is_discardable, mut put_off) = (is_in_discardable_section(), None);
         let result = self.record.with(|record| {
             record.state.begin_use(is_discardable);
-            self.recall(record);
+            self.recall(record, Wish::State);
             let result = work(record);
             match record.state.contents() {
                 Some(contents) if is_discardable => put_off = Some(contents),
@@ -244,29 +350,22 @@ impl<T: Generator> Sequence<T> {
         result
     }
 
-    fn recall(&'static self, record: &mut Lendable<T>) {
-        let borrower = std::mem::take(&mut record.borrower).checked_sub(1).map(WorkerId);
-        let address = std::ptr::from_ref(self).expose_provenance();
+    /// Ends any loan, or else gives the number that its borrower has drawn for this thread.
+    fn recall(&'static self, record: &mut Lendable<T>, wish: Wish) -> Option<u64> {
         // A child's parent has given its own loan back, and no other can be recalled from there.
-        let borrower = borrower.filter(|_| !is_child());
-        if let Some(state) = borrower.and_then(|it| remote::ask(it, Self::end_loan, (address, me()))?) {
-            record.state.restore(state);
+        match record.borrower().filter(|_| !is_child()).and_then(|borrower| self.ask(borrower, wish)) {
+            Some(Served::Number(number, _)) => return Some(number),
+            Some(Served::State(state)) => record.state.restore(state),
+            None => {}
         }
-    }
-
-    /// For the borrower's deputy.
-    fn end_loan((address, heir): (usize, WorkerId)) -> Option<T::Copy> {
-        // SAFETY: it is a static of this library, which lies at one address in every worker.
-        unsafe { &*(address as *const Self) }.loan.with(|loan| {
-            let loan = loan.as_mut()?;
-            loan.end = Some((clock::now(), heir));
-            Some(loan.state.clone())
-        })
+        record.borrower = 0;
+        None
     }
 
     /// Takes the record's lock even if the loan is over, or this process could end while another is still saving the state.
     fn give_back(&'static self) {
         if self.draws.swap(0, Relaxed) > SINGLE_DRAWS {
+            self.loan.with(|loan| loan.iter_mut().for_each(|it| it.is_spent = true));
             self.with_record(|_| ());
         }
     }
@@ -300,7 +399,7 @@ fn note_wait(wait: Duration) {
     let before = WAITED.with(|waited| std::mem::replace(waited, *waited + wait));
     if before < PATIENCE && before + wait >= PATIENCE && !is_child() {
         runtime::warn(format_args!(
-            "{} has waited {PATIENCE:?} for rand or its kin, which are one sequence, so that threads take turns; give each its own \
+            "{} has waited {PATIENCE:?} for rand or its kin, which are one sequence, so that all threads but one need a round trip for each number; give each its own \
              state, with rand_r or erand48",
             runtime::welcome().job.name_of(me())
         ));
