@@ -304,6 +304,20 @@ pub enum Bug {
     FirstMajorityGoesOn,
     /// Of two members, the one that does not hear the other is left out, whatever the rest have heard.
     ListenerBlamed,
+    /// A member's lease lasts its full time, though that of the monitor which has granted it does not.
+    GrantOutlastsMonitorsLease,
+    /// A member that is silent at one monitor counts as stopped, though another may be renewing its lease.
+    OneMonitorExpiresLease,
+    /// When all monitors have died together, no other member gathers the votes.
+    NobodyStandsIn,
+    /// When no monitor can be heard, every warden beats to every other.
+    EverybodyStandsIn,
+    /// A stand-in leaves out the members whose votes have yet to reach it.
+    StandInIsHasty,
+    /// A cut between two members that are no monitors is never found.
+    BrokenLinkNotWatched,
+    /// Monitors are left out in place of a greater number of members that have bad links.
+    MonitorsBlamed,
     /// A machine that is left out drops its shares, though they have yet to get their copies again.
     SpareForgetsShares,
     /// A machine's copies go to the next machines, which are in its rack.

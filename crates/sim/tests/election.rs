@@ -1,12 +1,12 @@
 //! The wardens' election among many machines, where the simulator's jobs have few.
 
-use lockclock_protocol::restart::{Agreement, Beat, Holding, Peer};
-use std::collections::{BTreeSet, VecDeque};
+use lockclock_protocol::restart::{Agreement, Beat, Holding, Peer, Ranking};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 const MACHINES: u16 = 64;
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// A beat takes one step, and every warden beats to all in each fifth.
+/// A beat takes one step.
 const STEP: Duration = Duration::from_millis(50);
 
 /// What a member holds before the first checkpoint.
@@ -18,7 +18,8 @@ fn start() -> Holding {
 /// was then not heard in time, and going back took 20 s and more.
 #[test]
 fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
-    let new = |machine| Agreement::new(Peer { machine, ..Peer::default() }, MACHINES, 2, TIMEOUT);
+    let new =
+        |machine| Agreement::new(Peer { machine, ..Peer::default() }, Ranking::new(MACHINES, 5), 2, TIMEOUT);
     let (mut wardens, mut flying) = (Vec::from_iter((0..MACHINES).map(new)), VecDeque::<(u16, Beat)>::new());
     let mut beats_for_raft = 0;
     for step in 0..200 {
@@ -31,12 +32,9 @@ fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
             if warden.current().is_some_and(|it| it.number == 0) && warden.must_stop(now) {
                 warden.vote(None, start(), now);
             }
-            warden.advance(now);
-            beats_for_raft += warden.receivers().count();
-            let all = (0..MACHINES).filter(|&other| other != machine && step % 5 == 0);
-            for to in BTreeSet::from_iter(warden.receivers().chain(all)) {
-                flying.push_back((to, warden.beat_for(to, now)));
-            }
+            let beats = warden.poll_beats(now);
+            beats_for_raft += beats.iter().map(|(_, beat)| beat.election_messages()).sum::<usize>();
+            flying.extend(beats);
         }
     }
 
@@ -49,7 +47,7 @@ fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
 /// The machines of the second incarnation, when the nodes of the first have not formed. Each that `misses` others says so.
 fn successor_among_four(misses: impl Fn(u16, u16) -> bool) -> Vec<u16> {
     let peers = [0, 1, 2, 3].map(|machine| Peer { machine, ..Peer::default() });
-    let mut wardens = peers.map(|peer| Agreement::new(peer, 4, 2, TIMEOUT));
+    let mut wardens = peers.map(|peer| Agreement::new(peer, Ranking::new(4, 5), 2, TIMEOUT));
     for step in 0..200 {
         let now = STEP * step;
         for (me, from) in peers.into_iter().zip(0..) {
@@ -58,9 +56,7 @@ fn successor_among_four(misses: impl Fn(u16, u16) -> bool) -> Vec<u16> {
                 wardens[from].note_unreached(unreached.collect());
                 wardens[from].vote(None, start(), now);
             }
-            wardens[from].advance(now);
-            for to in (0..4).filter(|&to| to != me.machine) {
-                let beat = wardens[from].beat_for(to, now);
+            for (to, beat) in wardens[from].poll_beats(now) {
                 wardens[usize::from(to)].handle_beat(beat, now);
             }
         }

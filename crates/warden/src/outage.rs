@@ -43,13 +43,8 @@ impl Outage {
         Self { waited, has_remarked: false, dismissal, mismatch: None }
     }
 
-    /// To be asked at every beat. A machine `is_refused` if it answers, and has no warden.
-    pub fn next_step(
-        &mut self,
-        warden: &Warden,
-        agreement: &Agreement,
-        is_refused: impl Fn(u16) -> bool,
-    ) -> Step {
+    /// To be asked at every beat.
+    pub fn next_step(&mut self, warden: &Warden, agreement: &Agreement) -> Step {
         let (waited, now) = (self.waited.elapsed(), warden.now());
         let Some(current) = agreement.current() else {
             if waited > MISMATCH_PATIENCE && self.mismatch.is_none() {
@@ -66,7 +61,7 @@ impl Outage {
         // `srun` waits for every task, also for one that the job has ended without.
         let is_in_the_way = matches!(warden.setting.cluster.role, Role::Task(_))
             && (current.place_of(warden.me).is_none() || self.dismissal.poll(warden, current.number));
-        if waited > PATIENCE || is_in_the_way || !agreement.may_regain_majority(is_refused, now) {
+        if waited > PATIENCE || is_in_the_way || !agreement.may_regain_majority(now) {
             Step::GiveUp
         } else if std::mem::replace(&mut self.has_remarked, true) {
             Step::Wait

@@ -298,8 +298,12 @@ impl Term {
             return self.take(state, to, note);
         }
         let link = state.run.links.entry(to.machine).or_insert_with(|| {
-            let (term, first) = (self.clone(), state.logic.agreement.beat_for(to.machine, self.warden.now()));
-            let fail = move || term.fail(format!("a connection to {} broke", term.host(to)));
+            let (term, first) =
+                (self.clone(), state.logic.agreement.opening_for(to.machine, true, self.warden.now()));
+            let fail = move || {
+                term.warden.with(|state| state.logic.agreement.note_broken(to, term.now()));
+                term.fail(format!("a connection to {} broke", term.host(to)))
+            };
             self.warden.network.notes_to(to.machine, first, fail)
         });
         link.send(Outgoing::new(Message::Note(Box::new(note))));

@@ -26,9 +26,7 @@ use lockclock_node::shortage::Gauge;
 use lockclock_node::standing::{Standing, overtaken_by};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
-use lockclock_protocol::restart::{
-    Agreement, Beat, Driver, Entry, Note, Peer, Showing, Termination, beat_gap,
-};
+use lockclock_protocol::restart::{Agreement, Beat, Driver, Entry, Note, Peer, Showing, Termination};
 use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
@@ -399,8 +397,7 @@ fn is_indispensable(agreement: &Agreement, unwritable: &BTreeSet<Peer>, now: Dur
 
 /// Beats for ever, and gives up when too few machines answer.
 fn beat(warden: &Warden) {
-    let (network, timeout) = (&warden.network, warden.network.timeout);
-    let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
+    let network = &warden.network;
     let (mut outage, mut has_remarked) = (Outage::new(), false);
     let names = |machines: Vec<u16>| {
         let hosts = &warden.setting.cluster.hosts;
@@ -411,10 +408,10 @@ fn beat(warden: &Warden) {
     let mut was_unwritable = false;
     loop {
         wait_while_disk_hangs(warden);
-        let (news, is_formed, is_silent) = warden.with(|state| {
+        warden.with(|state| {
             let last_offsets = offsets::last(state);
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
-            agreement.advance(now);
+            agreement.note_refusals(network.refusals());
             agreement.renew_offer(|| Gauge::of_warden().spare());
             // A last beat tells how much output it has shown.
             let is_unwritable =
@@ -423,9 +420,9 @@ fn beat(warden: &Warden) {
             if let Some(last) = last_offsets.filter(|_| warden.me.machine != 0) {
                 network.send(0, Message::Offsets(last));
             }
-            others.clone().filter(|_| !is_silent).for_each(|machine| {
-                network.send(machine, Message::Beat(Box::new(agreement.beat_for(machine, now))))
-            });
+            for (machine, beat) in agreement.poll_beats(now).into_iter().filter(|_| !is_silent) {
+                network.send(machine, Message::Beat(Box::new(beat)));
+            }
             // The others would take its silence for an outage.
             if let Some(why) = state
                 .disk_error
@@ -443,9 +440,7 @@ fn beat(warden: &Warden) {
                     names(awaited)
                 ));
             }
-            let refusals = network.refusals();
-            let is_refused = |machine| refusals.contains(&machine);
-            match outage.next_step(warden, agreement, is_refused) {
+            match outage.next_step(warden, agreement) {
                 Step::Wait => {}
                 Step::Remark => say(format_args!(
                     "the network may be down, so this machine waits up to {} minutes for {}",
@@ -470,17 +465,13 @@ fn beat(warden: &Warden) {
                     names(agreement.missing(now))
                 ));
             }
-            (agreement.news(), agreement.current().is_some(), is_silent)
         });
-        let gap = if is_formed { beat_gap(timeout) } else { LAST_BEAT_TIME };
-        // Among many machines, a beat to all for each of Raft's messages would keep the leader from being heard in time.
-        warden.wait(gap, |state| {
-            let agreement = &mut state.logic.agreement;
-            let receivers = BTreeSet::from_iter(agreement.receivers());
-            for machine in receivers.into_iter().filter(|_| !is_silent) {
-                network.send(machine, Message::Beat(Box::new(agreement.beat_for(machine, warden.now()))));
-            }
-            (agreement.news() != news).then_some(())
-        });
+        let due = |state: &mut State| state.logic.agreement.poll_timeout();
+        let mut time = warden.wait(Duration::ZERO, |state| Some(due(state))).unwrap_or_default();
+        while let Some(sooner) =
+            warden.wait(time.saturating_sub(warden.now()), |state| Some(due(state)).filter(|&it| it < time))
+        {
+            time = sooner;
+        }
     }
 }

@@ -5,7 +5,9 @@
 mod logger;
 
 use protobuf::Message as _;
-use raft::eraftpb::{Entry, Message};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType,
+};
 use raft::storage::MemStorage;
 use raft::{Config, RawNode};
 
@@ -33,10 +35,35 @@ pub fn start(id: u64, voters: impl Iterator<Item = u64>, message_bytes: usize) -
     RawNode::new(&config, log, &logger::logger()).expect("the configuration is valid")
 }
 
+/// The same among the voters from 1 to `count`. The library would add those one by one, in time that grows with their square.
+pub fn start_among_many(id: u64, count: u64) -> Raft {
+    let mut raft = start(id, [id].into_iter(), usize::MAX);
+    let add =
+        |node_id| ConfChangeSingle { change_type: ConfChangeType::AddNode, node_id, ..Default::default() };
+    let changes = (1..=count).filter(|&it| it != id).map(add).collect();
+    let enter = ConfChangeV2 { transition: ConfChangeTransition::Explicit, changes, ..Default::default() };
+    // An empty change leaves the joint configuration.
+    for change in [enter, ConfChangeV2::default()] {
+        raft.apply_conf_change(&change).expect("the voters differ");
+    }
+    raft
+}
+
+/// Whether a message asks the leader to add to the log.
+pub fn is_proposal(bytes: &[u8]) -> bool {
+    Message::parse_from_bytes(bytes).is_ok_and(|it| it.msg_type == MessageType::MsgPropose)
+}
+
 /// Lets a tick pass at a voter that has `turn` others before it.
 pub fn tick(raft: &mut Raft, turn: usize) {
     raft.raft.set_randomized_election_timeout(ELECTION_TICKS + turn);
     raft.tick();
+}
+
+/// The same at one that is not to start an election. If it is given a turn later, that counts from then.
+pub fn tick_without_standing(raft: &mut Raft) {
+    raft.raft.election_elapsed = raft.raft.election_elapsed.min(ELECTION_TICKS);
+    tick(raft, 2);
 }
 
 pub fn handle_message(raft: &mut Raft, bytes: &[u8]) {

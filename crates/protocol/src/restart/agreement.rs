@@ -1,25 +1,30 @@
 //! How wardens find that an incarnation has failed, and compose the next for the members' [`Election`].
 //!
-//! There is one message, the [`Beat`], which is repeated. So any may be lost.
+//! There is one message, the [`Beat`]. It passes between a few [monitors](super::audience) and everyone else.
 //!
 //! Why it is safe. Raft chooses one successor among those that are proposed. A member *votes* only after
 //! it has killed its workers, and from then on it confirms no checkpoint and renews no lease. A successor is composed
 //! from the votes of a majority, so it starts from any checkpoint that all had confirmed. And it is composed only when
-//! each member has voted, or has been silent at a majority for longer than a lease lasts. With a
-//! [witness](super::witness), half of the members will do for a majority.
+//! each member has voted, or its lease has run out. A monitor has its lease from a majority of the members, so that has run out once
+//! it has been silent at a majority for longer than a lease lasts. Any other member has its lease from one monitor, for no longer
+//! than the monitor's own. With a [witness](super::witness), half of the members will do for a majority.
 //!
 //! Silence does not tell a death from an outage. So a successor that lacks a part of the checkpoint, and would end the job,
 //! is put off while a machine that may hold that part may come back, for up to [`STRANDED_PATIENCE`]. After that, one that
 //! is cut off gives up too. And nobody is left out while links are coming back.
 
+mod sending;
+
+use super::audience::{Audience, Post};
 use super::election::Election;
 use super::lapses::Lapses;
-use super::selection::{Candidate, Selection, Tie, Vote};
+use super::packed::Packed;
+use super::selection::{Candidate, Selection, Tie, Vote, Watch};
 use super::witness::Nomination;
-use super::{Holding, Incarnation, Peer};
+use super::{Beat, Holding, Incarnation, Peer, Ranking};
 use crate::membership::STRANDED_PATIENCE;
 use crate::types::job::Ending;
-use serde::{Deserialize, Serialize};
+use sending::Sending;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -28,64 +33,31 @@ const LEASE_SHARE: f64 = 0.8;
 /// A warden looks at its state many times in each failure timeout, and at least four times in this time, unless it is
 /// suspended.
 const LEAST_SLEEP: Duration = Duration::from_secs(1);
-
-/// What a warden tells every other, several times in each failure timeout.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Beat {
-    /// Its sender.
-    pub from: Peer,
-    /// By the sender's clock.
-    sent: Duration,
-    /// When the last beat that it has from the receiver was sent. This renews the receiver's lease.
-    echo: Option<Duration>,
-    /// The one warden that may count it into a first incarnation.
-    promise: Option<Peer>,
-    /// The founder and the number of the sender's incarnation. All of it comes only to a machine that may not know it.
-    name: Option<(Peer, u32)>,
-    current: Option<Incarnation>,
-    /// Whether the sender hears too few members to go on.
-    is_stranded: bool,
-    /// As in [`Lapses`]. A member that has heard everyone all along learns from it that the network is healing.
-    healed_links: u64,
-    vote: Option<Vote>,
-    nomination: Option<Nomination>,
-    /// What the sender holds, if it is a spare.
-    offer: Option<Holding>,
-    /// Bytes of the job's output that are known to have been shown.
-    shown: u64,
-    /// The warden whose output goes through a filter that may still have some of those.
-    filtered_at: Option<Peer>,
-    /// So many of those may have been shown twice.
-    repeats: u64,
-    ending: Option<Ending>,
-    /// Raft's messages for the receiver.
-    election: Vec<Vec<u8>>,
-}
-
-impl Beat {
-    /// Whether it tells of a job that goes on, and of which `peer` is no member.
-    pub fn runs_without(&self, peer: Peer) -> bool {
-        self.ending.is_none()
-            && !self.is_stranded
-            && self.current.as_ref().is_some_and(|it| it.place_of(peer).is_none())
-    }
-
-    /// The number of the incarnation in which it was sent.
-    pub fn incarnation(&self) -> Option<u32> {
-        self.name.map(|(_, number)| number)
-    }
-}
+/// The most machines that a beat names as missing.
+const MAX_MISSING: usize = 16;
 
 /// One warden's side.
 #[derive(Default)]
 pub struct Agreement {
     own: Beat,
     current: Option<Incarnation>,
-    machines: u16,
+    /// Its members' places.
+    places: BTreeMap<Peer, usize>,
+    audience: Audience,
+    sending: Sending,
     copies: usize,
     timeout: Duration,
     /// The last beat of each, and when it came.
     heard: BTreeMap<Peer, (Beat, Duration)>,
+    /// This member's, and those that have been sent to it. Each has the number of its changes.
+    votes: BTreeMap<Peer, (u32, Vote)>,
+    /// The end of its lease.
+    lease: Duration,
+    /// No member can be silent before this time.
+    calm_until: Duration,
+    witness: Option<Peer>,
+    /// The machines that have no warden, as far as the network tells.
+    refusals: BTreeSet<u16>,
     /// When the current incarnation was learned of.
     entered: Duration,
     /// When this warden was last known to run.
@@ -110,10 +82,11 @@ pub struct Agreement {
 
 impl Agreement {
     /// A warden that has just started, at time zero. It cannot know whether the job has begun.
-    pub fn new(me: Peer, machines: u16, copies: usize, timeout: Duration) -> Self {
+    pub fn new(me: Peer, ranking: Ranking, copies: usize, timeout: Duration) -> Self {
         let promise = (me.machine == 0).then_some(me);
-        let own = Beat { from: me, promise, ..Beat::default() };
-        Self { own, machines, copies, timeout, lapses: Lapses::new(timeout), ..Self::default() }
+        let (own, audience) =
+            (Beat { from: me, promise, ..Beat::default() }, Audience::new(me, ranking, timeout));
+        Self { own, audience, copies, timeout, lapses: Lapses::new(timeout), ..Self::default() }
     }
 
     /// The latest incarnation that is known to have been chosen.
@@ -174,81 +147,29 @@ impl Agreement {
         &mut self.own.repeats
     }
 
-    /// Changes whenever the others should be told something at once.
-    pub fn news(&self) -> impl PartialEq + use<> {
-        let Beat { promise, name, vote, nomination, shown, ending, .. } = &self.own;
-        // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
-        let listeners =
-            if name.is_none() && self.is_first(self.own.from.machine) { self.heard.len() } else { 0 };
-        let silent = vote.as_ref().map(|it| it.silent.clone());
-        (*promise, *name, silent, *nomination, *shown, ending.is_some(), listeners)
-    }
-
-    /// The machines that should have a beat at once, news or not, for the sake of Raft's messages.
-    pub fn receivers(&self) -> impl Iterator<Item = u16> {
-        let outbox = self.election.iter().flat_map(|it| &it.outbox);
-        outbox.filter_map(|&(place, _)| Some(self.voters().nth(place)?.machine))
-    }
-
-    /// What to send to a machine.
-    pub fn beat_for(&mut self, machine: u16, now: Duration) -> Beat {
-        let place = self.members().iter().position(|member| member.machine == machine);
-        let last = match place {
-            Some(place) if self.own.vote.is_none() => self.heard.get(&self.members()[place]),
-            _ => None,
-        };
-        let echo = last.map(|(beat, _)| beat.sent);
-        let seat = self.election.as_ref().and_then(|_| self.voters().position(|it| it.machine == machine));
-        let election = self.election.as_mut().zip(seat).map(|(it, seat)| it.take_messages_for(seat));
-        let latest =
-            self.heard.values().filter(|(beat, _)| beat.from.machine == machine).max_by_key(|it| it.1);
-        let current = if latest.is_some_and(|(beat, _)| beat.name == self.own.name) {
-            None
-        } else {
-            self.current.clone()
-        };
-        let is_stranded = self.current.is_some() && !self.hears_majority(now);
-        Beat {
-            sent: now,
-            echo,
-            current,
-            is_stranded,
-            healed_links: self.lapses.healed_links,
-            election: election.unwrap_or_default(),
-            ..self.own.clone()
-        }
-    }
-
     /// Takes another warden's beat.
-    pub fn handle_beat(&mut self, beat: Beat, now: Duration) {
-        if self.gone.contains(&beat.from.machine) {
+    pub fn handle_beat(&mut self, mut beat: Beat, now: Duration) {
+        if self.gone.contains(&beat.from.machine) || self.is_of_other_job(&beat) {
             return;
         }
-        let is_other_job = match (self.own.name, beat.name) {
-            (Some((ours, _)), Some((theirs, _))) => ours != theirs,
-            // A machine that was cut off may not know that its job has ended, and that this warden is of the next.
-            (None, _) => {
-                let is_member = beat.current.as_ref().is_some_and(|it| it.place_of(self.own.from).is_some());
-                beat.ending.is_some() || beat.is_stranded && !is_member
-            }
-            _ => false,
-        };
         // Raft's messages are not repeated, so they count even in a beat that has been overtaken.
-        if !is_other_job
-            && !beat.election.is_empty()
+        let messages = std::mem::take(&mut beat.election);
+        if !messages.is_empty()
             && beat.incarnation() == self.own.incarnation()
-            && self.voters().any(|it| it == beat.from)
+            && self.seat_of(beat.from).is_some()
             && let Some(election) = self.join_election(&beat)
         {
-            beat.election.iter().for_each(|message| election.handle_message(message));
+            messages.iter().for_each(|message| election.handle_message(message));
         }
-        if is_other_job || self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
+        if self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
             return;
         }
         if self.is_first(beat.from.machine) {
             self.own.promise.get_or_insert(beat.from);
         }
-        if let Some(theirs) = &beat.current {
+        if beat.incarnation() > self.own.incarnation()
+            && let Some(theirs) = beat.current.as_ref().and_then(Packed::unpack)
+        {
             self.enter(theirs, now);
         }
         if beat.name.is_some() && self.current.is_some() {
@@ -256,14 +177,60 @@ impl Agreement {
             self.own.repeats = self.own.repeats.max(beat.repeats);
             beat.ending.iter().for_each(|ending| self.end(ending.clone()));
         }
+        if beat.name.is_some() && beat.name == self.own.name {
+            self.handle_colleagues(&beat, now);
+        }
+        // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
+        let is_new = self.current.is_none()
+            && self.is_first(self.own.from.machine)
+            && !self.heard.contains_key(&beat.from);
+        if beat.wants_answer && self.audience.note_asker(beat.from.machine, now) || is_new {
+            self.sending.answer(beat.from.machine);
+        }
         self.note_lapses(&beat, now);
-        self.heard.insert(beat.from, (beat, now));
-        self.advance(now);
+        self.heard.insert(beat.from, (Beat { current: None, vote: None, ..beat }, now));
+        self.advance_soon(now);
     }
 
-    /// Compares a voter's beat with its last.
+    fn is_of_other_job(&self, beat: &Beat) -> bool {
+        match (self.own.name, beat.name) {
+            (Some((ours, _)), Some((theirs, _))) => ours != theirs,
+            // A machine that was cut off may not know that its job has ended, and that this warden is of the next.
+            (None, _) => {
+                beat.ending.is_some() || beat.is_stranded && beat.has_member(self.own.from) != Some(true)
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes a beat that was sent in the current incarnation.
+    fn handle_colleagues(&mut self, beat: &Beat, now: Duration) {
+        self.own.has_failed |= beat.has_failed;
+        if let Some((changes, vote)) = beat.vote.as_ref().filter(|_| self.places.contains_key(&beat.from))
+            && self.votes.get(&beat.from).is_none_or(|known| known.0 < *changes)
+            && let Some(mut vote) = vote.unpack()
+        {
+            // This list is as long as the job is large, and nearly all votes have the same.
+            let (own, savers) =
+                (self.votes.first_key_value().map(|it| &it.1.1.holding), &mut vote.holding.savers);
+            own.filter(|it| it.savers == *savers).inspect(|it| savers.clone_from(&it.savers));
+            self.votes.insert(beat.from, (*changes, vote));
+        }
+        if let Some((echo, grant)) = beat.echo.zip(beat.grant).filter(|_| !self.is_monitor()) {
+            planted::bug!(GrantOutlastsMonitorsLease => let grant = self.timeout.mul_f64(LEASE_SHARE));
+            self.lease = self.lease.max(echo + grant);
+        }
+        if let Some(post) = beat.post {
+            self.own.is_hopeless = beat.is_hopeless;
+            if !beat.is_stranded {
+                self.audience.note_cover(post, now);
+            }
+        }
+    }
+
+    /// Compares the beat of a voter that it watches with its last.
     fn note_lapses(&mut self, beat: &Beat, now: Duration) {
-        if !self.voters().any(|it| it == beat.from) {
+        if self.seat_of(beat.from).and(self.audience.watches(beat.from)).is_none() {
             return;
         }
         // A warden that has only now learned of the incarnation has no last, and has seen no gap either.
@@ -273,10 +240,25 @@ impl Agreement {
         self.lapses.note_beat(beat.from, self.gap(beat.from, now), now);
     }
 
+    /// Notes that a connection to a member has broken.
+    pub fn note_broken(&mut self, member: Peer, now: Duration) {
+        if self.places.contains_key(&member) {
+            self.audience.doubt(member, now);
+        }
+    }
+
+    /// Notes which machines have answered the last try, and said that no warden listens there.
+    pub fn note_refusals(&mut self, machines: BTreeSet<u16>) {
+        self.refusals = machines;
+    }
+
     /// Notes that a machine is out of the job for good. Its beats no longer count, and it is not waited for.
     pub fn note_gone(&mut self, machine: u16) {
         self.gone.insert(machine);
         self.late.remove(&machine);
+        if self.current.is_none() {
+            self.audience.await_job(&self.gone);
+        }
         if self.is_first(self.own.from.machine) {
             self.own.promise.get_or_insert(self.own.from);
         }
@@ -303,13 +285,14 @@ impl Agreement {
         if slept > LEAST_SLEEP.min(self.timeout / 2) {
             self.heard.values_mut().for_each(|(_, came)| *came = now.min(*came + slept));
             self.entered = now.min(self.entered + slept);
+            self.audience.note_sleep(slept, now);
             self.lacking_since = self.lacking_since.map(|since| now.min(since + slept));
         }
     }
 
     /// Whether this member must stop, and vote.
     pub fn must_stop(&self, now: Duration) -> bool {
-        self.votes().next().is_some() || !self.silent(now).is_empty()
+        self.own.has_failed || now >= self.calm_until && !self.silent(now).is_empty()
     }
 
     /// Notes the members that this one's nodes have long tried to reach, and without which they cannot form the job.
@@ -320,7 +303,8 @@ impl Agreement {
     /// Says that this member's workers are dead, and that it will hold just this until there is a successor.
     pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
         let unreached = std::mem::take(&mut self.unreached);
-        self.own.vote.get_or_insert(Vote { cause, holding, unreached, ..Vote::default() });
+        self.votes.entry(self.own.from).or_insert((0, Vote { cause, holding, unreached, ..Vote::default() }));
+        self.own.has_failed = true;
         self.testify(now);
         self.advance(now);
     }
@@ -339,52 +323,78 @@ impl Agreement {
     }
 
     /// The machines that are being waited for, since they may have a part of the checkpoint that no other has. Only the first
-    /// member that can be heard names them, and not while they are coming back.
+    /// monitor that can be heard names them, or a stand-in, and not while they are coming back.
     pub fn awaited(&self, now: Duration) -> Vec<u16> {
-        let is_due =
-            !self.awaited.is_empty() && !self.lapses.is_healing(now) && self.turn(&self.silent(now)) == 0;
+        let is_first = || self.turn(&self.silent(now)).is_some_and(|turn| turn == 0 || !self.is_monitor());
+        let is_due = !self.awaited.is_empty() && !self.lapses.is_healing(now) && is_first();
         self.awaited.iter().filter(|_| is_due).map(|peer| peer.machine).collect()
     }
 
     /// The rest of its lease, if it has one. No successor can be chosen within that time, unless this warden votes.
     pub fn lease_left(&self, now: Duration) -> Option<Duration> {
+        (self.own.vote.is_none() && now < self.lease).then(|| self.lease - now)
+    }
+
+    /// For a monitor, by the members' echoes.
+    fn renew_lease(&mut self, now: Duration) {
+        let length = self.timeout.mul_f64(LEASE_SHARE);
         let others = self.colleagues().filter(|beat| beat.from != self.own.from);
-        let mut ends: Vec<_> =
-            others.filter_map(|beat| Some(beat.echo? + self.timeout.mul_f64(LEASE_SHARE))).collect();
-        ends.push(now + self.timeout);
+        let mut ends: Vec<_> = others.filter_map(|beat| Some(beat.echo? + length)).collect();
+        ends.push(now + length);
         ends.sort_unstable();
-        let (_, end) = (1..).zip(ends.into_iter().rev()).find(|&(count, _)| self.is_majority(count))?;
-        (self.own.vote.is_none() && now < end).then(|| end - now)
+        let end = (1..).zip(ends.into_iter().rev()).find(|&(count, _)| self.is_majority(count));
+        self.lease = end.map_or(self.lease, |(_, end)| self.lease.max(end));
     }
 
-    /// The machines that have not been heard lately.
+    /// The machines that have not been heard lately. A warden with no post knows of only a few.
     pub fn missing(&self, now: Duration) -> Vec<u16> {
-        let is_heard = |machine| {
-            machine == self.own.from.machine || self.recent(now).any(|it| it.from.machine == machine)
-        };
-        (0..self.machines).filter(|&machine| !is_heard(machine)).collect()
+        let has_post = self.audience.post().is_some();
+        let told =
+            self.recent(now).filter(|it| !has_post && it.post.is_some()).min_by_key(|it| it.missing.len());
+        if let Some(beat) = told {
+            return beat.missing.iter().copied().filter(|&it| it != self.own.from.machine).collect();
+        }
+        let is_expected =
+            |&machine: &u16| machine != self.own.from.machine && self.audience.wants_answer(machine);
+        let expected = (0..self.audience.machines()).filter(is_expected);
+        expected.filter(|&machine| self.speakers(machine, now).next().is_none()).collect()
     }
 
-    /// Whether a majority of the members can be heard, or half of them and the witness.
+    /// Whether a majority of the members can be heard, or half of them and the witness. Most wardens have a monitor's word for that.
     pub fn hears_majority(&self, now: Duration) -> bool {
-        let witness = self.witness().filter(|&it| it == self.own.from || self.gap(it, now) < self.timeout);
-        let heard = self.members().len() - self.silent(now).len() + usize::from(witness.is_some());
-        self.current().is_some() && self.is_majority(heard)
+        let witness = self.witness.filter(|&it| it == self.own.from || self.gap(it, now) < self.timeout);
+        let members = match self.audience.post() {
+            _ if self.current.is_none() => return false,
+            _ if self.is_monitor() || self.are_all_monitors() => {
+                self.members().len() - self.silent(now).len()
+            }
+            Some(_) if self.is_member() => {
+                1 + self.recent(now).filter(|it| self.places.contains_key(&it.from)).count()
+            }
+            _ => return self.audience.is_covered(now),
+        };
+        self.is_majority(members + usize::from(witness.is_some()))
     }
 
     /// Whether a majority may be heard again, given which machines are known to have no warden.
-    pub fn may_regain_majority(&self, has_no_warden: impl Fn(u16) -> bool, now: Duration) -> bool {
+    pub fn may_regain_majority(&self, now: Duration) -> bool {
         let may_live = |peer: &Peer| {
-            *peer == self.own.from || self.may_come_back(*peer, now) && !has_no_warden(peer.machine)
+            *peer == self.own.from || self.may_come_back(*peer, now) && !self.refusals.contains(&peer.machine)
         };
-        self.is_majority(self.voters().filter(may_live).count())
+        let is_told_otherwise = self.own.is_hopeless && self.audience.post().is_none();
+        !is_told_otherwise
+            && self.is_majority(self.members().iter().copied().chain(self.witness).filter(may_live).count())
     }
 
-    /// The spare that breaks a tie, once every member is known to have nominated it.
+    /// The spare that breaks a tie, once every member is known to have nominated it. Only a monitor can know that.
     pub fn witness(&self) -> Option<Peer> {
-        let nomination = self.colleagues().next()?.nomination?;
-        let count = self.colleagues().filter(|beat| beat.nomination == Some(nomination)).count();
-        (count == self.members().len()).then_some(nomination.spare)
+        self.witness
+    }
+
+    fn find_witness(&self) -> Option<Peer> {
+        let mut nominations = self.members().iter().map(|&it| self.last_beat(it)?.nomination);
+        let first = nominations.next()??;
+        nominations.all(|it| it == Some(first)).then_some(first.spare)
     }
 
     /// Whether all who can be heard know of the job's end.
@@ -394,24 +404,57 @@ impl Agreement {
 
     /// Does what is due.
     pub fn advance(&mut self, now: Duration) {
+        self.sending.note_advance(now);
         if self.current.is_none() {
-            return self.found(now);
+            self.audience.advance(false, &[], now);
+            self.found(now);
+        } else {
+            self.nominate(now);
+            self.witness = self.find_witness();
+            self.audience.advance(self.hears_majority(now), &self.silent(now), now);
+            self.elect(now);
         }
-        self.nominate(now);
+        self.take_stock(now);
+    }
+
+    /// Works out what takes a look at every member, and is asked for often.
+    fn take_stock(&mut self, now: Duration) {
+        if self.is_monitor() {
+            self.renew_lease(now);
+        }
+        let longest = self.gaps(now).into_iter().map(|(_, gap)| gap).max().unwrap_or_default();
+        self.calm_until = now + self.timeout.saturating_sub(longest);
+        self.own.post = self.audience.post();
+        self.own.is_stranded = self.current.is_some() && !self.hears_majority(now);
+        self.own.missing = self.own.post.map(|_| self.missing(now)).unwrap_or_default();
+        self.own.missing.truncate(MAX_MISSING);
+        if self.own.post.is_some() {
+            self.own.is_hopeless = self.own.is_stranded && !self.may_regain_majority(now);
+        }
+    }
+
+    fn elect(&mut self, now: Duration) {
         let silent = self.silent(now);
         let turn = self.turn(&silent);
-        match &self.own.vote {
-            Some(vote) if vote.silent != silent || !self.lapses.is_empty() => self.testify(now),
-            None if self.election.is_none() => return,
+        match self.votes.get(&self.own.from) {
+            Some((_, vote)) if vote.silent != silent || !self.lapses.is_empty() => self.testify(now),
             _ => {}
         }
-        let has_turn = self.is_member() && self.election().is_some_and(|election| election.take_turn(turn));
-        let proposal = if has_turn { self.compose(now) } else { None };
-        if let Some(next) = self.election().and_then(|election| election.advance(turn, proposal, now)) {
-            self.enter(&next, now);
+        if self.election.is_none() && (self.own.vote.is_none() || turn.is_none()) {
+            return;
         }
-        let seated = self.voters().count();
-        self.election.iter_mut().for_each(|it| it.outbox.retain(|&(place, _)| place < seated));
+        let is_member = self.is_member();
+        let has_turn =
+            self.election().zip(turn).is_some_and(|(election, turn)| is_member && election.take_turn(turn));
+        let proposal = if has_turn { self.compose(now) } else { None };
+        // Raft elects none of those who have turns, if a leader that has died has left the others with longer logs.
+        let turn = turn.or(self.audience.late_turn(now));
+        if let Some(next) = self.election().and_then(|election| election.advance(turn, proposal, now)) {
+            self.enter(next, now);
+            self.sending.herald();
+        }
+        let seated = self.members().len() + usize::from(self.witness.is_some());
+        self.election.iter_mut().for_each(|it| it.outbox.retain(|&seat, _| seat < seated));
     }
 
     /// Names the spare that this member would have as the witness, for as long as it may still change its mind.
@@ -422,9 +465,8 @@ impl Agreement {
             return;
         }
         if members[0] != self.own.from {
-            let first = self.colleagues().find(|beat| beat.from == members[0]);
-            self.own.nomination = first.and_then(|beat| beat.nomination);
-        } else if self.gaps(now).all(|(_, gap)| gap < self.timeout / 2) {
+            self.own.nomination = self.last_beat(members[0]).and_then(|beat| beat.nomination);
+        } else if self.gaps(now).into_iter().all(|(_, gap)| gap < self.timeout / 2) {
             // A new nomination unseats the witness until all have repeated it, which a member that has died never does.
             let mut spares = Vec::from_iter(self.spares(now).into_iter().map(|(spare, _)| spare));
             spares.retain(|spare| members.iter().all(|it| it.machine != spare.machine));
@@ -432,22 +474,28 @@ impl Agreement {
         }
     }
 
-    /// Renews what its vote says of the others. Its lapses are no [news](Self::news), and wait for the next regular beat.
+    /// Renews what its vote says of the others. Its lapses are no news, and wait for the next regular beat.
     fn testify(&mut self, now: Duration) {
-        let (silent, gaps) = (self.silent(now), Vec::from_iter(self.gaps(now)));
-        let vote = self.own.vote.as_mut().expect("it has voted");
-        vote.silent = silent;
+        let (silent, gaps) = (self.silent(now), self.gaps(now));
+        let (changes, vote) = self.votes.get_mut(&self.own.from).expect("it has voted");
+        (*changes, vote.silent) = (*changes + 1, silent);
         self.lapses.count(&mut vote.lapses, &gaps, now);
+        self.own.vote = Some((*changes, Packed::new(vote)));
     }
 
-    /// How many members come before this one, and are not `silent`.
-    fn turn(&self, silent: &[Peer]) -> usize {
-        self.members().iter().take_while(|&&it| it != self.own.from).filter(|it| !silent.contains(it)).count()
+    /// How many come before this warden in the election, and are not `silent`. Most members never have a turn.
+    fn turn(&self, silent: &[Peer]) -> Option<usize> {
+        let before = self.audience.monitors().iter().take_while(|&&it| it != self.own.from);
+        let before = before.filter(|it| !silent.contains(it)).count();
+        if self.is_monitor() || !self.is_member() {
+            return Some(before);
+        }
+        self.audience.turn_in_group()
     }
 
     /// A member may begin it, and the witness may only join it.
     fn election(&mut self) -> Option<&mut Election> {
-        if let Some(place) = self.current()?.place_of(self.own.from) {
+        if let Some(&place) = self.places.get(&self.own.from) {
             let members = self.members().len();
             self.election.get_or_insert_with(|| Election::new(place, members));
         }
@@ -465,16 +513,16 @@ impl Agreement {
 
     fn found(&mut self, now: Duration) {
         let promised = |machine| {
-            let mut beats = self.recent(now).chain([&self.own]);
-            beats
-                .find(|beat| beat.from.machine == machine && beat.promise == Some(self.own.from))
-                .map(|beat| beat.from)
+            let mut beats = self
+                .speakers(machine, now)
+                .chain([&self.own].into_iter().filter(|it| it.from.machine == machine));
+            beats.find(|beat| beat.promise == Some(self.own.from)).map(|beat| beat.from)
         };
-        if Self::may_form_without(self.gone.len(), self.machines, self.is_resuming)
-            && let Some(members) =
-                (0..self.machines).filter(|it| !self.gone.contains(it)).map(promised).collect()
+        let machines = self.audience.machines();
+        if Self::may_form_without(self.gone.len(), machines, self.is_resuming)
+            && let Some(members) = (0..machines).filter(|it| !self.gone.contains(it)).map(promised).collect()
         {
-            self.enter(&Incarnation::first(members), now);
+            self.enter(Incarnation::first(members), now);
         }
     }
 
@@ -483,17 +531,24 @@ impl Agreement {
         (0..machine).all(|it| self.gone.contains(&it))
     }
 
-    fn enter(&mut self, incarnation: &Incarnation, now: Duration) {
-        if self.current().is_none_or(|current| current.number < incarnation.number) {
-            (self.current, self.own.vote, self.own.offer) = (Some(incarnation.clone()), None, None);
-            self.own.name = Some((incarnation.founder, incarnation.number));
-            (self.entered, self.election, self.unreached) = (now, None, Vec::new());
-            (self.lacking_since, self.awaited, self.own.nomination) = (None, BTreeSet::new(), None);
-            self.lapses.end_healing();
-            self.gone = &self.gone - &std::mem::take(&mut self.late);
-            self.own.promise = Some(incarnation.founder);
-            self.heard.retain(|_, (_, came)| now < *came + self.timeout);
-        }
+    fn enter(&mut self, incarnation: Incarnation, now: Duration) {
+        (self.own.name, self.own.promise) =
+            (Some((incarnation.founder, incarnation.number)), Some(incarnation.founder));
+        (self.own.vote, self.own.offer, self.own.nomination, self.own.has_failed, self.own.is_hopeless) =
+            Default::default();
+        (self.election, self.unreached, self.votes, self.witness) = Default::default();
+        (self.lacking_since, self.awaited, self.lease, self.calm_until) = Default::default();
+        self.entered = now;
+        self.lapses.end_healing();
+        self.gone = &self.gone - &std::mem::take(&mut self.late);
+        // The time since a beat that was not expected says nothing of its sender.
+        self.heard
+            .retain(|&peer, (_, came)| now < *came + self.timeout && self.audience.watches(peer).is_some());
+        self.audience.enter(&incarnation, now);
+        self.sending.enter(&incarnation, incarnation.members[0] == self.own.from);
+        self.places = incarnation.members.iter().copied().zip(0..).collect();
+        self.current = Some(incarnation);
+        self.take_stock(now);
     }
 
     /// The successor, once no member can be running any more, and there is no better one to wait for.
@@ -530,13 +585,15 @@ impl Agreement {
 
     /// The witness counts only if the members cannot do without it.
     fn select(&self, now: Duration) -> Option<(Selection<'_>, Vec<Candidate<'_>>)> {
-        let spares = self.spares(now);
+        let (spares, silent) = (self.spares(now), self.silent(now));
         let select = |tie| {
-            let selection = Selection::new(self.current()?, self.votes().collect(), tie, self.timeout)?;
+            let votes = self.votes.iter().map(|(&peer, (_, vote))| (peer, vote)).collect();
+            let watch = Watch { monitors: self.audience.monitors(), silent: &silent };
+            let selection = Selection::new(self.current()?, votes, watch, tie, self.timeout)?;
             selection.machines(&spares).map(|machines| (selection, machines))
         };
         select(None).or_else(|| {
-            let witness = self.witness().filter(|&it| spares.iter().any(|(spare, _)| *spare == it))?;
+            let witness = self.witness.filter(|&it| spares.iter().any(|(spare, _)| *spare == it))?;
             let stranded = self.colleagues().filter(|beat| beat.is_stranded).map(|beat| beat.from);
             select(Some(Tie { witness, cut_off: stranded.chain(self.silent(now)).collect() }))
         })
@@ -553,8 +610,7 @@ impl Agreement {
 
     /// A warden has died if another speaks in its place.
     fn may_come_back(&self, peer: Peer, now: Duration) -> bool {
-        let speakers =
-            Vec::from_iter(self.recent(now).map(|it| it.from).filter(|it| it.machine == peer.machine));
+        let speakers = Vec::from_iter(self.speakers(peer.machine, now).map(|it| it.from));
         !self.gone.contains(&peer.machine) && (speakers.is_empty() || speakers.contains(&peer))
     }
 
@@ -563,12 +619,20 @@ impl Agreement {
     }
 
     fn is_member(&self) -> bool {
-        self.members().contains(&self.own.from)
+        self.places.contains_key(&self.own.from)
     }
 
-    /// Those that take part in the election, by their places in it.
-    fn voters(&self) -> impl Iterator<Item = Peer> {
-        self.members().iter().copied().chain(std::iter::once_with(|| self.witness()).flatten())
+    fn is_monitor(&self) -> bool {
+        self.current.is_some() && self.audience.post() == Some(Post::Monitor)
+    }
+
+    fn are_all_monitors(&self) -> bool {
+        self.audience.monitors().len() == self.members().len()
+    }
+
+    /// The place of a warden that takes part in the election.
+    fn seat_of(&self, peer: Peer) -> Option<usize> {
+        self.places.get(&peer).copied().or((self.witness == Some(peer)).then_some(self.members().len()))
     }
 
     fn is_majority(&self, count: usize) -> bool {
@@ -579,32 +643,45 @@ impl Agreement {
         self.heard.values().filter(move |(_, came)| now < *came + self.timeout).map(|(beat, _)| beat)
     }
 
-    /// The last beats of the members, this one included, that were sent in the current incarnation.
+    /// The last beat of each of one machine's wardens, and when it came.
+    fn heard_from(&self, machine: u16) -> impl Iterator<Item = &(Beat, Duration)> {
+        let all = self.heard.range(Peer { machine, ..Peer::default() }..);
+        all.take_while(move |(peer, _)| peer.machine == machine).map(|(_, heard)| heard)
+    }
+
+    /// The recent ones.
+    fn speakers(&self, machine: u16, now: Duration) -> impl Iterator<Item = &Beat> {
+        self.heard_from(machine).filter(move |(_, came)| now < *came + self.timeout).map(|(beat, _)| beat)
+    }
+
+    /// That of a member, which may be this one, if it was sent in the current incarnation.
+    fn last_beat(&self, peer: Peer) -> Option<&Beat> {
+        let beat = if peer == self.own.from { &self.own } else { &self.heard.get(&peer)?.0 };
+        (beat.incarnation() == self.own.incarnation()).then_some(beat)
+    }
+
     fn colleagues(&self) -> impl Iterator<Item = &Beat> {
-        let last = |peer: &Peer| {
-            if *peer == self.own.from { Some(&self.own) } else { Some(&self.heard.get(peer)?.0) }
-        };
-        self.members().iter().filter_map(last).filter(|beat| beat.incarnation() == self.own.incarnation())
+        self.members().iter().filter_map(|&it| self.last_beat(it))
     }
 
-    fn votes(&self) -> impl Iterator<Item = (Peer, &Vote)> {
-        self.colleagues().filter_map(|beat| Some((beat.from, beat.vote.as_ref()?)))
-    }
-
-    /// The time since a member's last beat.
+    /// The time for which a member's next beat has been expected.
     fn gap(&self, peer: Peer, now: Duration) -> Duration {
-        now.saturating_sub(self.heard.get(&peer).map_or(self.entered, |(_, came)| *came))
+        let last = self.heard.get(&peer).map_or(self.entered, |(_, came)| *came);
+        now.saturating_sub(last.max(self.audience.watches(peer).unwrap_or_default()))
     }
 
-    /// That of each other member.
-    fn gaps(&self, now: Duration) -> impl Iterator<Item = (Peer, Duration)> {
-        let others = self.members().iter().filter(|&&peer| peer != self.own.from);
-        others.map(move |&peer| (peer, self.gap(peer, now)))
+    /// That of each member that it watches.
+    fn gaps(&self, now: Duration) -> Vec<(Peer, Duration)> {
+        self.audience.watched(self.members()).into_iter().map(|peer| (peer, self.gap(peer, now))).collect()
     }
 
     fn silent(&self, now: Duration) -> Vec<Peer> {
         let age = now.saturating_sub(self.entered);
-        self.gaps(now).filter(|&(_, gap)| gap.min(age) >= self.timeout).map(|(peer, _)| peer).collect()
+        self.gaps(now)
+            .into_iter()
+            .filter(|&(_, gap)| gap.min(age) >= self.timeout)
+            .map(|(peer, _)| peer)
+            .collect()
     }
 }
 
@@ -616,10 +693,11 @@ mod tests {
     #[test]
     fn a_member_that_learns_of_the_job_after_an_outage_knows_that_links_are_coming_back() {
         let (timeout, later) = (Duration::from_secs(1), Duration::from_secs(7));
-        let mut wardens =
-            [0, 1, 2].map(|machine| Agreement::new(Peer { machine, ..Peer::default() }, 3, 2, timeout));
+        let mut wardens = [0, 1, 2].map(|machine| {
+            Agreement::new(Peer { machine, ..Peer::default() }, Ranking::new(3, 5), 2, timeout)
+        });
         let mut pass = |from: usize, to: usize, now| {
-            let beat = wardens[from].beat_for(to as u16, now);
+            let beat = wardens[from].opening_for(to as u16, true, now);
             wardens[to].handle_beat(beat, now);
         };
         [(0, 1), (0, 2), (1, 0), (2, 0)].into_iter().for_each(|(from, to)| pass(from, to, Duration::ZERO));

@@ -1,7 +1,8 @@
 //! The logic of `--on-failure restart`, which lives outside the job that it restarts.
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
-//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`, `witness`), and
+//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`, `witness`), by a `beat` to
+//! their `audience`, and
 //! choose its machines (`selection`, `lapses`), its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
@@ -13,6 +14,8 @@
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
 
 mod agreement;
+mod audience;
+mod beat;
 mod bursts;
 mod chores;
 mod custody;
@@ -28,8 +31,10 @@ mod member;
 mod notes;
 mod outlet;
 mod output_file;
+mod packed;
 mod past;
 mod premises;
+mod ranking;
 mod rewrite;
 mod selection;
 mod shares;
@@ -41,7 +46,8 @@ mod tests;
 mod undo;
 mod witness;
 
-pub use agreement::{Agreement, Beat};
+pub use agreement::Agreement;
+pub use beat::Beat;
 pub use bursts::{Burst, BurstEnd, Stamp, TallyFile};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
@@ -54,7 +60,6 @@ pub use driver::{
 };
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
-pub use lapses::beat_gap;
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
@@ -62,6 +67,7 @@ pub use outlet::{Outlet, Showing};
 pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
 pub use premises::Premises;
+pub use ranking::Ranking;
 pub use rewrite::Rewrite;
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};

@@ -24,7 +24,7 @@ pub struct Vote {
     /// What it saw go wrong, if it was not only following others.
     pub cause: Option<String>,
     pub holding: Holding,
-    /// The members that it has not heard for the whole failure timeout.
+    /// The members that it watches, and has not heard for the whole failure timeout.
     pub silent: Vec<Peer>,
     /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
     pub unreached: Vec<Peer>,
@@ -34,6 +34,14 @@ pub struct Vote {
 
 /// A machine, with what it holds.
 pub type Candidate<'a> = (Peer, &'a Holding);
+
+/// Who has been listening for the members.
+#[derive(Clone, Copy)]
+pub struct Watch<'a> {
+    pub monitors: &'a [Peer],
+    /// The members that are silent at the one who selects, which may be a stand-in.
+    pub silent: &'a [Peer],
+}
 
 /// What it takes for half of the members to go on.
 pub struct Tie {
@@ -58,10 +66,11 @@ impl BadLinks {
 /// What one member knows, once no member can be running any more.
 pub struct Selection<'a> {
     current: &'a Incarnation,
+    monitors: Vec<Peer>,
     /// If it is counted.
     witness: Option<Peer>,
     timeout: Duration,
-    /// Of the members that a majority does not find silent.
+    /// Of the members whose leases have not run out in silence.
     votes: BTreeMap<Peer, &'a Vote>,
     /// What the best informed voter holds.
     latest: &'a Holding,
@@ -71,10 +80,11 @@ pub struct Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    /// Nothing, until a majority has voted, and each other member has been silent at a majority.
+    /// Nothing, until a majority has voted, and the lease of each other member has run out.
     pub fn new(
         current: &'a Incarnation,
         mut votes: BTreeMap<Peer, &'a Vote>,
+        watch: Watch,
         tie: Option<Tie>,
         timeout: Duration,
     ) -> Option<Self> {
@@ -83,7 +93,18 @@ impl<'a> Selection<'a> {
         let mut accusers = BTreeMap::<Peer, usize>::new();
         let accused = votes.iter().filter(|(voter, _)| !cut_off.contains(voter)).flat_map(|it| &it.1.silent);
         accused.for_each(|&peer| *accusers.entry(peer).or_default() += 1);
-        let is_expired = |peer: &Peer| accusers.get(peer).is_some_and(|&count| is_majority(count));
+        let has_lost_majority = |peer: &Peer| accusers.get(peer).is_some_and(|&count| is_majority(count));
+        let silent_at = |monitor| votes.get(monitor).map(|it| &it.silent[..]).unwrap_or_default();
+        let grantors = watch.monitors.iter().filter(|it| !has_lost_majority(it));
+        let mut expired = BTreeSet::from_iter(watch.silent.iter().copied());
+        planted::bug!(StandInIsHasty => expired.extend(current.members.iter().filter(|it| !votes.contains_key(it))));
+        for silent in grantors.map(|it| BTreeSet::from_iter(silent_at(it))) {
+            planted::bug!(OneMonitorExpiresLease => continue);
+            expired.retain(|it| silent.contains(it));
+        }
+        let is_expired = |peer: &Peer| {
+            if watch.monitors.contains(peer) { has_lost_majority(peer) } else { expired.contains(peer) }
+        };
         if !is_majority(votes.len())
             || !current.members.iter().all(|it| votes.contains_key(it) || is_expired(it))
         {
@@ -92,7 +113,8 @@ impl<'a> Selection<'a> {
         let latest = votes.values().map(|vote| &vote.holding).max_by_key(|it| (it.era, it.checkpoint))?;
         let cause = votes.values().filter_map(|vote| vote.cause.as_ref()).max();
         votes.retain(|peer, _| !is_expired(peer) && !cut_off.contains(peer));
-        Some(Self { current, witness, timeout, votes, latest, cause, drops: current.drops_since(latest) })
+        let (monitors, drops) = (watch.monitors.to_vec(), current.drops_since(latest));
+        Some(Self { current, monitors, witness, timeout, votes, latest, cause, drops })
     }
 
     /// The successor's machines, unless too few members hear each other. Of two spares on one machine, the first counts.
@@ -178,11 +200,16 @@ impl<'a> Selection<'a> {
         let troubles = self.bad_links(|vote| vote.lapses.iter().map(|it| it.0).chain(cut(vote)).collect());
         let (cuts, lapses) = (self.bad_links(cut), self.lapses_by_end());
         let mut voters = Vec::from_iter(self.votes.iter().map(|(&peer, vote)| (peer, &vote.holding)));
+        let monitors = self.monitors.iter().filter(|it| self.votes.contains_key(it)).count();
         voters.sort_by_cached_key(|&(peer, _)| {
             let place = self.current.place_of(peer);
-            planted::bug!(ListenerBlamed => return (self.votes[&peer].silent.len(), 0, false, None, place));
+            planted::bug!(ListenerBlamed => return (false, self.votes[&peer].silent.len(), 0, false, None, place));
             let was_suspect = Some(peer) == self.current.suspect;
-            (troubles.count(peer), cuts.count(peer), was_suspect, lapses.get(&peer), place)
+            // A monitor has many more links that can be in trouble. So what counts first is whether most of them are.
+            let links = if self.monitors.contains(&peer) { self.votes.len() - 1 } else { monitors };
+            let is_troubled = 2 * troubles.count(peer) > links;
+            planted::bug!(MonitorsBlamed => let is_troubled = false);
+            (is_troubled, troubles.count(peer), cuts.count(peer), was_suspect, lapses.get(&peer), place)
         });
         voters
     }
@@ -278,9 +305,9 @@ mod tests {
             vote
         };
         let votes = Vec::from_iter(current.members.iter().map(vote));
-        let selection =
-            Selection::new(current, current.members.iter().copied().zip(&votes).collect(), None, TIMEOUT)
-                .unwrap();
+        let (votes, watch) =
+            (current.members.iter().copied().zip(&votes), Watch { monitors: &current.members, silent: &[] });
+        let selection = Selection::new(current, votes.collect(), watch, None, TIMEOUT).unwrap();
         let spares = spares.iter().map(|&machine| (peer(machine), &nothing));
         let spares = Vec::from_iter(spares.filter(|it| current.place_of(it.0).is_none()));
         selection.successor(&selection.machines(&spares).unwrap(), 2)

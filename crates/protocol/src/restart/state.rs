@@ -5,7 +5,7 @@
 
 use super::outlet::{Outlet, Showing};
 use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{Attempt, Birth, CheckpointId, Record, ShareId, Shares, Termination};
+use super::{Attempt, Birth, CheckpointId, Ranking, Record, ShareId, Shares, Termination};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -132,7 +132,7 @@ pub struct Saved {
 impl State {
     /// A warden that has just started, at time zero.
     pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
-        let mut agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
+        let mut agreement = Agreement::new(me, Ranking::of(job), job.copies.into(), job.failure_timeout);
         agreement.is_resuming = saved.is_some();
         let (disk, reserve, shares, kept, input, unmade, run) = Default::default();
         let heritage = Some(Heritage::default());
@@ -249,7 +249,7 @@ impl State {
                 (heritage.map(|it| &it.manifest), self.disk.is_some() || self.heritage.is_none());
             let holding = Holding {
                 checkpoint: manifest.map(|it| it.id),
-                savers: manifest.map(|it| it.savers.clone()).unwrap_or_default(),
+                savers: manifest.map(|it| it.savers[..].into()).unwrap_or_default(),
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.disk.as_ref().map_or(0, |disk| disk.era),
                 origin: self.disk.as_ref().and_then(|disk| disk.origin.clone()),

@@ -49,7 +49,7 @@ pub struct Holding {
     /// The last checkpoint that it knows to be whole.
     pub checkpoint: Option<CheckpointId>,
     /// For each share of that, the machine that saved it.
-    pub savers: Vec<Peer>,
+    pub savers: std::sync::Arc<[Peer]>,
     /// A later one that it has been proposed. That counts only if some member knows it to be whole.
     pub proposal: Option<CheckpointId>,
     /// If it has read this from its disk: one more than the last incarnation that it was in.

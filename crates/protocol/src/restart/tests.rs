@@ -29,6 +29,7 @@ struct Warden {
 struct World {
     dice: Rng,
     now: Duration,
+    monitors: usize,
     wardens: Vec<Option<Warden>>,
     flying: Vec<(Duration, usize, Beat)>,
     /// Until when packets from one machine to another are lost.
@@ -42,7 +43,8 @@ struct World {
 impl World {
     fn boot(&mut self, machine: usize) {
         let me = Peer { machine: machine as u16, boot: self.dice.u64(..), ..Peer::default() };
-        let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
+        let agreement =
+            Agreement::new(me, Ranking::new(self.wardens.len() as u16, self.monitors), COPIES, TIMEOUT);
         let holding = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
         let (born, wakes) = (self.now, self.now);
         self.wardens[machine] = Some(Warden { me, born, agreement, holding, wakes, ..Warden::default() });
@@ -70,14 +72,12 @@ impl World {
                 warden.agreement.handle_beat(beat, self.now - warden.born);
             }
         }
-        let count = self.wardens.len();
         for (from, warden) in self.wardens.iter_mut().enumerate() {
             let Some(warden) = warden.as_mut().filter(|it| it.wakes <= self.now) else { continue };
             warden.follow(self.now);
-            for to in (0..count).filter(|&to| to != from && self.cuts.get(&(from, to)) < Some(&self.now)) {
-                let (beat, delay) =
-                    (warden.agreement.beat_for(to as u16, self.now - warden.born), self.dice.u32(0..4));
-                if self.dice.u8(..100) >= loss {
+            for (to, beat) in warden.agreement.poll_beats(self.now - warden.born) {
+                let (to, delay) = (usize::from(to), self.dice.u32(0..4));
+                if self.cuts.get(&(from, to)) < Some(&self.now) && self.dice.u8(..100) >= loss {
                     self.flying.push((self.now + STEP * delay, to, beat));
                 }
             }
@@ -221,23 +221,46 @@ impl Warden {
     }
 }
 
+/// Every member is a monitor.
 fn run(seed: u64) {
     let mut dice = Rng::with_seed(seed);
-    let (count, loss) = (dice.usize(3..=7), dice.u8(..30));
-    let mut world = World { dice, wardens: (0..count).map(|_| None).collect(), ..World::default() };
+    let count = dice.usize(3..=7);
+    run_among(count, count, dice);
+}
+
+fn run_with_few_monitors(seed: u64) {
+    let mut dice = Rng::with_seed(seed);
+    run_among(dice.usize(4..=10), dice.usize(1..=3), dice);
+}
+
+fn run_among(count: usize, monitors: usize, mut dice: Rng) {
+    let loss = dice.u8(..30);
+    let mut world = World { dice, monitors, wardens: (0..count).map(|_| None).collect(), ..World::default() };
     (0..count).for_each(|machine| world.boot(machine));
     (0..30).for_each(|_| world.step(0));
     for _ in 0..200 {
         (world.dice.u8(..25) == 0).then(|| world.strike());
         world.step(loss);
     }
-    (0..200).for_each(|_| world.step(0));
+    // Each of the others may need a turn to stand in, and so may each spare.
+    (0..200 + 40 * (count - monitors)).for_each(|_| world.step(0));
     world.outwait_the_dead();
+    // So much time may have seen a wait for the dead begin and end.
+    (0..10 * (count - monitors)).for_each(|_| world.step(0));
     world.check_progress();
 }
 
 #[test]
 fn wardens_agree_and_never_go_back_behind_what_was_shown() {
+    run_seeds(run);
+}
+
+#[test]
+fn so_they_do_where_few_of_them_are_monitors() {
+    run_seeds(run_with_few_monitors);
+}
+
+fn run_seeds(run: fn(u64)) {
     const THREADS: u64 = 6;
     let count = std::env::var("RESTART_SEEDS").map_or(300, |count| count.parse().unwrap());
     let try_seed = |seed| assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");

@@ -127,6 +127,11 @@ limits! {
     untold_saves: u32 = 16, 3;
     /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
     fill_bytes: usize = 512 << 10, 64;
+
+    // Wardens.
+
+    /// The members that exchange beats with every machine.
+    monitors: usize = 5, 3;
 }
 
 impl Limits {

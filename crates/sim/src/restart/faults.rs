@@ -213,7 +213,8 @@ impl Fleet {
         match (number, self.tally.faults) {
             (0, 0) if matches!(note, Note::Order(Order::Commit)) => {
                 self.tally.faults += 1;
-                self.agenda.after(self.job().failure_timeout / 10, Event::For(from, Input::Break(number)));
+                self.agenda
+                    .after(self.job().failure_timeout / 10, Event::For(from, Input::Break(from, number)));
                 true
             }
             (0, _) => matches!(note, Note::Order(Order::Commit)),

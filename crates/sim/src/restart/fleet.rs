@@ -85,8 +85,8 @@ pub enum Input {
     Beat(Box<Beat>),
     /// The next note is due from a member of this incarnation.
     Note(Peer, u32),
-    /// A connection of this incarnation has broken.
-    Break(u32),
+    /// A connection to this member of this incarnation has broken.
+    Break(Peer, u32),
     /// So many bytes of output are known to be out.
     Shown(u64),
 }
@@ -176,14 +176,14 @@ impl Fleet {
     pub fn with<T>(&mut self, me: Peer, change: impl FnOnce(&mut State, Duration) -> T) -> T {
         let now = self.now();
         let warden = self.warden(me).expect("only a living warden acts");
-        let (now, news) = (warden.clock(now), warden.state.agreement.news());
-        let unsent = warden.state.agreement.receivers().count();
+        let now = warden.clock(now);
+        let was_due = warden.state.agreement.poll_timeout() <= now;
         let result = change(&mut warden.state, now);
         self.changes += 1;
         self.send_notes(me);
         let state = &mut self.warden(me).expect("it still lives").state;
         state.follow(now);
-        if state.agreement.news() != news || state.agreement.receivers().count() > unsent {
+        if !was_due && state.agreement.poll_timeout() <= now {
             self.soon(me, Input::Tick(false));
         }
         result
@@ -263,7 +263,10 @@ impl Fleet {
             Input::Tick(is_regular) => self.beat(me, is_regular),
             Input::Beat(beat) => self.with(me, |state, now| state.agreement.handle_beat(*beat, now)),
             Input::Note(from, number) => self.deliver(from, me, number),
-            Input::Break(number) => self.fail(me, number, "a connection broke"),
+            Input::Break(to, number) => {
+                self.with(me, |state, now| state.agreement.note_broken(to, now));
+                self.fail(me, number, "a connection broke")
+            }
             Input::Shown(bytes) => self.with(me, |state, _| state.agreement.note_shown(bytes)),
         }
         Some(me.machine.into())
@@ -289,7 +292,7 @@ impl Fleet {
         self.latest().is_some_and(|latest| {
             let living = || self.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some());
             let is_witness =
-                |spare: &Warden| living().all(|it| it.state.agreement.witness() == Some(spare.me));
+                |spare: &Warden| living().any(|it| it.state.agreement.witness() == Some(spare.me));
             latest.is_majority(living().count() + usize::from(self.wardens.iter().flatten().any(is_witness)))
         })
     }

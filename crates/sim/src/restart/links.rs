@@ -1,13 +1,15 @@
 //! What passes between wardens. Beats may be lost or overtaken. Notes come in order, until their connection breaks.
 
 use super::fleet::{Event, Fleet, Input};
-use lockclock_protocol::restart::{Beat, Note, Peer, beat_gap};
+use lockclock_protocol::restart::{Beat, Note, Peer};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How long a connection waits before it tries a cut path again, and its chance in a hundred of then breaking.
 const RETRY: Duration = Duration::from_millis(200);
 const BREAKAGE: u32 = 5;
+/// How much later than it has asked a warden is woken, so that one whose clock is slow gets on.
+const LATENESS: Duration = Duration::from_micros(100);
 
 /// One member's connection to another, for one incarnation.
 pub struct Link {
@@ -21,23 +23,27 @@ pub struct Link {
 
 impl Fleet {
     pub fn beat(&mut self, me: Peer, is_regular: bool) {
-        let others = Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me).filter(|&it| it != me));
         let room = if self.plan.crowds(me) { 0 } else { u64::MAX };
-        let (beats, is_waiting) = self.with(me, |state, now| {
-            state.agreement.advance(now);
+        let (beats, is_waiting, rest) = self.with(me, |state, now| {
             state.agreement.renew_offer(|| room);
-            let beats =
-                Vec::from_iter(others.iter().map(|&to| (to, state.agreement.beat_for(to.machine, now))));
-            (beats, !state.agreement.awaited(now).is_empty())
+            let beats = state.agreement.poll_beats(now);
+            (
+                beats,
+                !state.agreement.awaited(now).is_empty(),
+                state.agreement.poll_timeout().saturating_sub(now),
+            )
         });
         self.has_waited |= is_waiting;
-        for (to, beat) in beats {
-            if !self.is_cut(me.machine, to.machine) && !self.dice.chance(self.plan.setup.weather.loss) {
+        for (machine, beat) in beats {
+            if let Some(to) = self.wardens[usize::from(machine)].as_ref().map(|it| it.me)
+                && !self.is_cut(me.machine, machine)
+                && !self.dice.chance(self.plan.setup.weather.loss)
+            {
                 self.soon(to, Input::Beat(Box::new(beat)));
             }
         }
         if is_regular {
-            self.agenda.after(beat_gap(self.job().failure_timeout), Event::For(me, Input::Tick(true)));
+            self.agenda.after(rest + LATENESS, Event::For(me, Input::Tick(true)));
         }
     }
 
@@ -51,7 +57,11 @@ impl Fleet {
             let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
             let number = warden.state.number().expect("it works for an incarnation");
             let link = self.links.entry((me, to, number)).or_insert_with(|| Link {
-                beat: Some(warden.state.agreement.beat_for(to.machine, warden.clock(self.agenda.now()))),
+                beat: Some(warden.state.agreement.opening_for(
+                    to.machine,
+                    true,
+                    warden.clock(self.agenda.now()),
+                )),
                 notes: VecDeque::new(),
                 is_broken: false,
                 delay: self.plan.lag * if self.dice.chance(self.plan.slow_links) { 8 } else { 1 },
@@ -73,7 +83,7 @@ impl Fleet {
         }
         if is_cut && self.dice.chance(BREAKAGE) {
             link.is_broken = true;
-            return self.agenda.after(Duration::ZERO, Event::For(from, Input::Break(number)));
+            return self.agenda.after(Duration::ZERO, Event::For(from, Input::Break(me, number)));
         }
         if is_cut {
             return self.agenda.after(RETRY, Event::For(me, Input::Note(from, number)));

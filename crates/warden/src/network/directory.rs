@@ -32,7 +32,8 @@ pub struct Directory {
     mtu: Option<usize>,
     /// What the hellos of machines whose handshakes have failed say of them, and when each came.
     hellos: Mutex<BTreeMap<u16, (Contact, Instant)>>,
-    refusals: Mutex<BTreeSet<u16>>,
+    /// The machines that have said at the last try that no warden listens there, and when.
+    refusals: Mutex<BTreeMap<u16, Instant>>,
 }
 
 impl Directory {
@@ -101,13 +102,15 @@ impl Directory {
     pub fn note_try(&self, machine: u16, is_refused: bool) {
         let mut refusals = self.refusals.lock().expect("a panic aborts");
         if is_refused {
-            refusals.insert(machine)
+            refusals.insert(machine, Instant::now())
         } else {
             refusals.remove(&machine)
         };
     }
 
     pub fn refusals(&self) -> BTreeSet<u16> {
-        self.refusals.lock().expect("a panic aborts").clone()
+        let mut refusals = self.refusals.lock().expect("a panic aborts");
+        refusals.retain(|_, tried| tried.elapsed() < self.timeout);
+        refusals.keys().copied().collect()
     }
 }
