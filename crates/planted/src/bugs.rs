@@ -318,6 +318,12 @@ pub enum Bug {
     BrokenLinkNotWatched,
     /// Monitors are left out in place of a greater number of members that have bad links.
     MonitorsBlamed,
+    /// A note for one member goes straight to that member, whoever sends it.
+    NotesTakeShortCuts,
+    /// A member answers for a record that waits for all, before those below it have that.
+    KeptBeforeChildrenHave,
+    /// The job goes back by the undo log of a member for which records did not wait.
+    ShortLogInherited,
     /// A machine that is left out drops its shares, though they have yet to get their copies again.
     SpareForgetsShares,
     /// A machine's copies go to the next machines, which are in its rack.

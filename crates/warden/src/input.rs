@@ -116,7 +116,7 @@ pub fn keep_own(warden: &Arc<Warden>) {
 pub fn spread(term: &Term) -> Result<(), Over> {
     if term.warden.streams == Streams::Own {
         let source = term.wait(|state| state.logic.input.source.clone())?;
-        term.broadcast(|| Note::InputSource(source.clone()))?;
+        term.broadcast(Note::InputSource(source.clone()))?;
     }
     let mut offset = 0;
     loop {
@@ -128,7 +128,7 @@ pub fn spread(term: &Term) -> Result<(), Over> {
                 piece => Some((piece.to_vec(), Rest::Awaited)),
             }
         })?;
-        term.broadcast(|| Note::Input(offset, piece.clone().into(), rest.clone()))?;
+        term.broadcast(Note::Input(offset, piece.clone().into(), rest.clone()))?;
         offset += piece.len();
         if rest != Rest::Awaited {
             return Ok(());

@@ -7,7 +7,7 @@ mod showing;
 
 use super::files::stash;
 use super::folder::Folder;
-use super::network::{LastOffsets, Message, Network, Outgoing};
+use super::network::{LastOffsets, Message, Network, NoteLink, Outgoing};
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use lockclock_launch::nodes::leftovers::Leftovers;
@@ -18,7 +18,7 @@ use lockclock_launch::terminal::say;
 use lockclock_launch::threads;
 use lockclock_launch::units::show_time;
 use lockclock_protocol::restart::{
-    self, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved, Wishes,
+    self, Delivery, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved, Wishes,
 };
 use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
@@ -251,8 +251,14 @@ impl Term {
     pub fn with<T>(&self, change: impl FnOnce(&mut State) -> T) -> Result<T, Over> {
         self.warden.with(|state| {
             let result = self.check(state).map(|()| change(state))?;
-            while let Some((to, note)) = state.logic.poll_note() {
-                self.deliver(state, to, note);
+            while let Some(delivery) = state.logic.poll_delivery() {
+                match delivery {
+                    Delivery::Here(from, note) => self.take(state, from, note),
+                    Delivery::Away(hops, letter) => {
+                        let letter = Outgoing::new(Message::Note(Box::new(letter)));
+                        hops.into_iter().for_each(|to| self.link(state, to).send(letter.clone()));
+                    }
+                }
             }
             Ok(result)
         })
@@ -285,7 +291,7 @@ impl Term {
     /// incarnation is over. If that was so already, the next may have a use for this machine's vote.
     fn step_aside(&self, why: &str) -> Result<(), Over> {
         self.with(|state| state.disk_error = Some(why.into()))?;
-        self.broadcast(|| Note::Unwritable)?;
+        self.broadcast(Note::Unwritable)?;
         let copies = self.warden.setting.job.copies.into();
         let are_too_many =
             |state: &State| !self.incarnation.can_spare(state.logic.run.unwritable.len(), copies);
@@ -293,20 +299,15 @@ impl Term {
         Err(self.stop(why.into()))
     }
 
-    fn deliver(&self, state: &mut State, to: Peer, note: Note) {
-        if to == self.warden.me {
-            return self.take(state, to, note);
-        }
-        let link = state.run.links.entry(to.machine).or_insert_with(|| {
-            let (term, first) =
-                (self.clone(), state.logic.agreement.opening_for(to.machine, true, self.warden.now()));
+    fn link<'a>(&self, state: &'a mut State, to: Peer) -> &'a NoteLink {
+        state.run.links.entry(to.machine).or_insert_with(|| {
+            let (term, first) = (self.clone(), state.logic.opening_for(to, self.warden.now()));
             let fail = move || {
                 term.warden.with(|state| state.logic.agreement.note_broken(to, term.now()));
                 term.fail(format!("a connection to {} broke", term.host(to)))
             };
             self.warden.network.notes_to(to.machine, first, fail)
-        });
-        link.send(Outgoing::new(Message::Note(Box::new(note))));
+        })
     }
 
     /// Which `lockclock run` has started this machine's workers. Only the first part stays the same when the job is resumed.
@@ -331,9 +332,9 @@ impl Term {
     }
 
     /// Takes a member's note. The state's lock is held, which beats need too, so this never waits for the disk.
-    pub fn take(&self, state: &mut State, from: Peer, note: Note) {
+    fn take(&self, state: &mut State, from: Peer, note: Note) {
         match &note {
-            Note::Undo(_, interval, records) if self.warden.folder.is_some() => {
+            Note::Undo(_, interval, records, _) if self.warden.folder.is_some() => {
                 if state.logic.admit(*interval, records) {
                     // The scribe leaves only when the incarnation is over.
                     let _ = state.run.scribe.get_or_insert_with(|| self.start_scribe()).send((from, note));
@@ -350,7 +351,7 @@ impl Term {
             notes.into_iter().try_for_each(|(from, note)| {
                 let _journal = term.lock_journal();
                 term.check(&term.warden.lock())?;
-                if let Note::Undo(_, interval, records) = &note
+                if let Note::Undo(_, interval, records, _) = &note
                     && !records.iter().all(|it| matches!(it, lockclock_protocol::restart::Record::Advance(_)))
                 {
                     term.write(|folder| folder.keep_records(*interval, records))

@@ -320,7 +320,8 @@ fn describe(state: &State) {
 
 /// Takes what comes over one connection.
 fn hearer(warden: Arc<Warden>) -> Hearer {
-    let mut sender: Option<(Peer, Term)> = None;
+    // The incarnation whose notes it may carry.
+    let mut sender: Option<Term> = None;
     Box::new(move |message| {
         match (message, &sender) {
             (Message::Beat(beat), _) if is_too_late(&warden, &beat) => return ControlFlow::Break(()),
@@ -330,11 +331,9 @@ fn hearer(warden: Arc<Warden>) -> Hearer {
                 let is_its = |term: &Term| {
                     Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
                 };
-                sender = warden.term().filter(is_its).map(|term| (from, term));
+                sender = warden.term().filter(is_its);
             }
-            (Message::Note(note), Some((from, term))) => {
-                _ = term.with(|state| term.take(state, *from, *note))
-            }
+            (Message::Note(letter), Some(term)) => _ = term.with(|state| state.logic.handle_letter(*letter)),
             (Message::Note(_), None) => return ControlFlow::Break(()),
             (Message::Standing(machine, theirs), _) if !is_in_step(&warden, machine, theirs) => {
                 return ControlFlow::Break(());

@@ -4,7 +4,7 @@
 #![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
 
 use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, Note, Peer};
-use super::{LocalCheckpoint, Record, Report, Share, ShareId, State};
+use super::{LocalCheckpoint, Reach, Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::sync::Arc;
@@ -208,17 +208,18 @@ pub trait Driver {
     }
 
     /// Sends one to every member.
-    fn broadcast(&self, note: impl Fn() -> Note) -> Result<(), Over> {
-        self.change(|state| self.incarnation().members.iter().for_each(|&to| state.post(to, note())))
+    fn broadcast(&self, note: Note) -> Result<(), Over> {
+        self.change(|state| state.broadcast(note))
     }
 
-    /// Returns once every member has these records in its undo log. A warden logs one change at a time.
+    /// Returns once these records are in the undo log of every member [that needs them](Reach). A warden logs one change at a time.
     async fn log(&self, interval: CheckpointId, records: Vec<Record>) -> Result<(), Over> {
         for records in records.chunks(RECORDS_PER_NOTE) {
+            let reach = Reach::of(records, self.incarnation(), self.rules().has_data);
             self.change(|state| state.run.noted = 0)?;
-            self.send(self.initiator(), Note::Undo(self.me(), interval, records.to_vec()))?;
+            self.send(self.initiator(), Note::Undo(self.me(), interval, records.to_vec(), reach))?;
             planted::bug!(ChangedBeforeLogged => continue);
-            self.until(|state| (state.run.noted == self.incarnation().members.len()).then_some(())).await?;
+            self.until(|state| (state.run.noted == state.run.tree.keepers()).then_some(())).await?;
         }
         Ok(())
     }

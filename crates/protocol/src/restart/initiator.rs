@@ -103,7 +103,7 @@ impl<D: Driver> Initiator<'_, D> {
     /// Gives every member an order, and gives their reports in order.
     async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
         let start = self.term.now();
-        self.term.broadcast(|| Note::Order(order.clone()))?;
+        self.term.broadcast(Note::Order(order.clone()))?;
         let count = self.term.incarnation().members.len();
         let all = |state: &mut State| {
             (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))

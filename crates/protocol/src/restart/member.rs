@@ -85,7 +85,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Err(Failure::Obstacle(what)) => report.obstacle = Some(what),
             Ok(()) => {}
         }
-        self.term.send(self.term.initiator(), Note::Report(Box::new(report)))
+        self.term.send(self.term.me(), Note::Report(vec![(self.term.place(), report)]))
     }
 
     async fn heritage<T>(&self, look: impl Fn(&Heritage) -> T) -> Result<T, Over> {
@@ -95,7 +95,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn inspect(&mut self, report: &mut Report) -> Result<(), Failure> {
         let (incarnation, heritage) = (self.term.incarnation(), self.heritage(Heritage::clone).await?);
         if incarnation.heirs[0] == self.term.me() && incarnation.number > 0 {
-            self.term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
+            self.term.broadcast(Note::Heritage(Box::new(heritage.clone())))?;
         }
         self.host.inspect(&heritage)?;
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
@@ -138,6 +138,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
         term.change(|state| state.outlet.has_begun = true)?;
+        term.change(|state| {
+            state.run.may_lack_records = !term.rules().has_data && !state.run.tree.is_keeper()
+        })?;
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }

@@ -6,7 +6,7 @@
 //! choose its machines (`selection`, `lapses`), its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
-//! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
+//! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
 //! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
 //! `input`, and output that has not been shown.
 //!
@@ -35,6 +35,7 @@ mod packed;
 mod past;
 mod premises;
 mod ranking;
+mod reach;
 mod rewrite;
 mod selection;
 mod shares;
@@ -43,6 +44,7 @@ mod succession;
 pub mod tally;
 #[cfg(test)]
 mod tests;
+mod tree;
 mod undo;
 mod witness;
 
@@ -68,10 +70,12 @@ pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
 pub use premises::Premises;
 pub use ranking::Ranking;
+pub use reach::Reach;
 pub use rewrite::Rewrite;
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
+pub use tree::{Delivery, Letter};
 pub use undo::{
     Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Process, Reading, Record, Seen,
     Taking, Traits, UndoLog, Version, Was, Wing,

@@ -1,8 +1,8 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
 use super::{
-    Attempt, Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Place, Record, Rest, Source,
-    UndoLog,
+    Attempt, Census, CheckpointId, Deal, Digest, Lengths, Masters, Peer, Piece, Place, Reach, Record, Rest,
+    Source, UndoLog,
 };
 use crate::WorkerId;
 use crate::job::Ending;
@@ -16,12 +16,12 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// From one member to another.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Note {
     /// From the initiator, which gives the next when all have reported.
     Order(Order),
-    /// For the initiator.
-    Report(Box<Report>),
+    /// For the sender's parent: the answers of all from the sender down, each with its member's place.
+    Report(Vec<(usize, Report)>),
     /// For the initiator: what workers have written to standard output.
     Output(ByteBuf),
     /// Standard input from this offset on, and what follows it.
@@ -29,8 +29,10 @@ pub enum Note {
     /// Where that comes from.
     InputSource(Source),
     /// For the initiator, which passes it on to all, so that all have one order: what a member is about to change.
-    Undo(Peer, CheckpointId, Vec<Record>),
-    /// Your `Undo` is kept here.
+    Undo(Peer, CheckpointId, Vec<Record>, Reach),
+    /// For the sender's parent: this member's `Undo` is kept by all from the sender down.
+    Kept(Peer),
+    /// From a keeper: your `Undo` is kept here, and if it is for all, by all below.
     Noted,
     /// For a member that does not know the checkpoint from which the incarnation begins.
     Heritage(Box<Heritage>),
@@ -129,7 +131,7 @@ pub enum Order {
 }
 
 /// A member's answer to an order. It fills in what that order calls for.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
     /// Why the order could not be carried out.
     pub obstacle: Option<String>,

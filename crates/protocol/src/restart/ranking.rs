@@ -1,6 +1,7 @@
 //! The order in which members are given duties that only a few can have. Neighbours in it are unlikely to fail together.
 
 use super::Incarnation;
+use crate::Limits;
 use crate::job::Job;
 use std::collections::BTreeMap;
 
@@ -11,19 +12,23 @@ pub struct Ranking {
     pub(super) machines: Vec<u16>,
     /// How many of the first members are [monitors](super::audience).
     pub(super) monitors: usize,
+    /// The most children that a member has in the [tree](super::tree).
+    pub(super) fan_out: usize,
 }
 
 impl Ranking {
     /// For a job's wardens.
     pub fn of(job: &Job) -> Self {
-        Self::new(job.machines, job.limits.monitors)
+        // The undo log has at least as many keepers as a share has holders.
+        let fan_out = job.limits.fan_out.max(job.copies.into());
+        Self { fan_out, ..Self::new(job.machines, job.limits.monitors) }
     }
 
     /// For machines of which nothing is known but their order. Any few of the first are far apart in that.
     pub fn new(machines: u16, monitors: usize) -> Self {
         let mut machines = Vec::from_iter(0..machines);
         machines.sort_by_key(|it| it.reverse_bits());
-        Self { machines, monitors }
+        Self { machines, monitors, fan_out: Limits::USUAL.fan_out }
     }
 
     /// The members' places. The initiator's comes first.

@@ -41,7 +41,7 @@ pub struct Size {
 }
 
 /// Part of the difference between a share and the one before it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Piece {
     id: ShareId,
     /// The checkpoint of the one before, unless the share is sent whole.

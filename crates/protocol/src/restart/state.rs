@@ -4,8 +4,9 @@
 //! over. From then on it takes no note of that incarnation, and neither its initiator nor its member gets to change anything.
 
 use super::outlet::{Outlet, Showing};
-use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
-use super::{Attempt, Birth, CheckpointId, Ranking, Record, ShareId, Shares, Termination};
+use super::tree::{Delivery, Letter, Tree};
+use super::{Agreement, Beat, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report};
+use super::{Attempt, Birth, CheckpointId, Ranking, Reach, Record, ShareId, Shares, Termination};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ const IS_SHUTTING_DOWN: &str = "one machine has had SIGTERM and the others have 
 /// One warden's.
 pub struct State {
     me: Peer,
+    ranking: Ranking,
     /// Its side of the agreement.
     pub agreement: Agreement,
     /// Absent until a member that knows the incarnation's checkpoint has sent it.
@@ -78,8 +80,15 @@ pub struct Run {
     pub(super) has_many_readings: bool,
     /// The latest interval in which the program has done what cannot be undone.
     pub(super) exposed_in: Option<CheckpointId>,
-    /// How many members have kept this one's last [`Note::Undo`].
+    /// How many keepers have answered this member's last [`Note::Undo`].
     pub(super) noted: usize,
+    /// For each member whose `Undo` waits for all: how many have kept that, of this one and its children.
+    kept: BTreeMap<Peer, usize>,
+    /// Whether a change may have been made whose record has not come here.
+    pub(super) may_lack_records: bool,
+    pub(super) tree: Tree,
+    /// Whether every member has answered an order, and so knows of the incarnation.
+    is_known_to_all: bool,
     pub(super) pieces_on_their_way: usize,
     is_over: bool,
     /// What this machine saw go wrong.
@@ -87,7 +96,7 @@ pub struct Run {
     /// The checkpoint that is about to be committed.
     pub(super) proposal: Option<Manifest>,
     pub(super) orders: VecDeque<Order>,
-    /// At the initiator: the answers to its last order, by the member's place, and the output that it holds back.
+    /// The answers to the last order from this member down, by place. At the initiator: the output that it holds back.
     pub(super) reports: BTreeMap<usize, Report>,
     pub(super) output: Vec<u8>,
     /// At the initiator: the members that have asked for a last checkpoint, each with its latest reason.
@@ -98,7 +107,7 @@ pub struct Run {
     pub(super) is_log_closed: bool,
     /// The last admitted record of something that cannot be undone, which may still be on its way to the disk.
     pub(super) irreversible: Option<(CheckpointId, String)>,
-    outbox: VecDeque<(Peer, Note)>,
+    outbox: VecDeque<Delivery>,
 }
 
 impl Run {
@@ -138,6 +147,7 @@ impl State {
         let heritage = Some(Heritage::default());
         let mut state = Self {
             me,
+            ranking: Ranking::of(job),
             agreement,
             heritage,
             disk,
@@ -222,7 +232,8 @@ impl State {
             self.agreement.offer(Holding { shares: self.shares.sizes(), ..Holding::default() });
         }
         let is_over = is_resuming || checkpoint.is_none();
-        self.run = Run { incarnation: Some(Arc::new(incarnation)), is_over, ..Run::default() };
+        let tree = Tree::new(self.me, &incarnation, &self.ranking).unwrap_or_default();
+        self.run = Run { incarnation: Some(Arc::new(incarnation)), tree, is_over, ..Run::default() };
     }
 
     /// Makes the checkpoint that has been proposed the last, and drops what only the one before it needs.
@@ -257,6 +268,7 @@ impl State {
                     Some(heritage) if is_from_disk => heritage.undo.records().count(),
                     _ => usize::MAX,
                 },
+                may_lack_records: self.run.may_lack_records,
                 shares: self.shares.sizes(),
                 room: Some(room),
             };
@@ -278,7 +290,27 @@ impl State {
 
     /// Has a note sent to a member, which may be this one.
     pub fn post(&mut self, to: Peer, note: Note) {
-        self.run.outbox.push_back((to, note));
+        self.handle_letter(Letter { from: self.me, to: Some(to), note });
+    }
+
+    /// Has one sent to every member.
+    pub fn broadcast(&mut self, note: Note) {
+        self.handle_letter(Letter { from: self.me, to: None, note });
+    }
+
+    /// Takes a letter of the incarnation that it works for. It may be for this member, or for others, or both.
+    pub fn handle_letter(&mut self, letter: Letter) {
+        let (hops, outbox) = (self.run.tree.next_hops(&letter), &mut self.run.outbox);
+        if hops.is_empty() {
+            return outbox.push_back(Delivery::Here(letter.from, letter.note));
+        }
+        let own = letter.to.is_none().then(|| Delivery::Here(letter.from, letter.note.clone()));
+        outbox.extend([Delivery::Away(hops, letter)].into_iter().chain(own));
+    }
+
+    /// The beat with which a connection to a member is to begin.
+    pub fn opening_for(&mut self, member: Peer, now: Duration) -> Beat {
+        self.agreement.opening_for(member.machine, !self.run.is_known_to_all, now)
     }
 
     /// Asks the initiator to gather the output. Gives what tells whether that has been done.
@@ -289,8 +321,8 @@ impl State {
         move |state| (state.run.gathered.1 >= number).then_some(state.run.held_bytes)
     }
 
-    /// The next note to deliver, which may be for this warden.
-    pub fn poll_note(&mut self) -> Option<(Peer, Note)> {
+    /// What to do next with a note.
+    pub fn poll_delivery(&mut self) -> Option<Delivery> {
         self.run.outbox.pop_front()
     }
 
@@ -299,6 +331,7 @@ impl State {
         let incarnation = self.run.incarnation.clone().expect("it works for one");
         match note {
             Note::Order(order) => {
+                self.run.is_known_to_all |= !matches!(order, Order::Inspect);
                 match order {
                     Order::Pause | Order::Finish => self.run.is_output_wanted = true,
                     Order::Commit => self.run.is_output_wanted = false,
@@ -306,16 +339,26 @@ impl State {
                 }
                 self.run.orders.push_back(order)
             }
-            Note::Report(report) => {
-                self.run.reports.extend(incarnation.place_of(from).map(|it| (it, *report)))
+            Note::Report(reports) => {
+                self.run.reports.extend(reports);
+                let is_whole = self.run.reports.len() == self.run.tree.subtree_size();
+                if let Some(parent) = self.run.tree.parent().filter(|_| is_whole) {
+                    let reports = std::mem::take(&mut self.run.reports);
+                    self.post(parent, Note::Report(reports.into_iter().collect()));
+                }
             }
             Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
             Note::Input(offset, bytes, rest) => self.input.add(offset, &bytes, rest),
             Note::InputSource(source) => self.input.source = Some(source),
-            Note::Undo(origin, interval, records) => {
-                if incarnation.members[0] == self.me {
-                    let others = incarnation.members[1..].iter();
-                    others.for_each(|&to| self.post(to, Note::Undo(origin, interval, records.clone())));
+            Note::Undo(origin, interval, records, reach) => {
+                let is_initiator = incarnation.members[0] == self.me;
+                if is_initiator {
+                    let letter = Letter {
+                        from: self.me,
+                        to: None,
+                        note: Note::Undo(origin, interval, records.clone(), reach),
+                    };
+                    self.run.outbox.push_back(Delivery::Away(self.run.tree.children().to_vec(), letter));
                 }
                 for record in &records {
                     self.run.has_many_readings |= matches!(record, Record::ManyReadings);
@@ -328,8 +371,13 @@ impl State {
                 }
                 let heritage = self.heritage.as_mut().expect("workers run only when all have it");
                 heritage.undo.add(interval, records);
-                self.post(origin, Note::Noted);
+                if reach == Reach::All && !is_initiator {
+                    self.note_kept(origin);
+                } else if self.run.tree.is_keeper() {
+                    self.post(origin, Note::Noted);
+                }
             }
+            Note::Kept(origin) => self.note_kept(origin),
             Note::Adjourn(termination) => _ = self.run.terminations.insert(from, termination),
             Note::Leave => {
                 self.agreement.give_up(Ending { status: 0, reason: Some(IS_SHUTTING_DOWN.into()) })
@@ -350,6 +398,20 @@ impl State {
                 self.post(from, Note::Taken);
             }
             Note::Taken => self.run.pieces_on_their_way -= 1,
+        }
+    }
+
+    /// A member's record that waits for all is kept here, or by one child and all below that.
+    fn note_kept(&mut self, origin: Peer) {
+        let count = self.run.kept.entry(origin).or_default();
+        *count += 1;
+        planted::bug!(KeptBeforeChildrenHave => *count = self.run.tree.children().len() + 1);
+        if *count > self.run.tree.children().len() {
+            self.run.kept.remove(&origin);
+            match self.run.tree.parent().filter(|_| !self.run.tree.is_keeper()) {
+                Some(parent) => self.post(parent, Note::Kept(origin)),
+                None => self.post(origin, Note::Noted),
+            }
         }
     }
 }

@@ -58,6 +58,8 @@ pub struct Holding {
     pub origin: Option<Result<u64, String>>,
     /// How many records its undo log is good for. One from a disk that has been put back to an older copy may lack its end.
     pub records: usize,
+    /// Whether it may lack the record of a change that has been made, since that did not [wait](super::Reach) for it.
+    pub may_lack_records: bool,
     /// The shares of which it has a whole copy, with their sizes.
     pub shares: BTreeMap<ShareId, Size>,
     /// The bytes of memory that its machine has to spare beside those, if that is known.
@@ -68,7 +70,9 @@ impl Holding {
     /// Whether it has the manifest and the undo log of the checkpoint that the best informed member holds.
     pub(super) fn knows(&self, latest: &Self) -> bool {
         planted::bug!(ProposalIgnored if self.checkpoint != latest.checkpoint => return false);
+        planted::bug!(ShortLogInherited if self.may_lack_records => return Self { may_lack_records: false, ..self.clone() }.knows(latest));
         latest.checkpoint.is_some()
+            && !self.may_lack_records
             && self.era == latest.era
             && [self.checkpoint, self.proposal].contains(&latest.checkpoint)
     }

@@ -132,6 +132,8 @@ limits! {
 
     /// The members that exchange beats with every machine.
     monitors: usize = 5, 3;
+    /// The members to which one passes orders on.
+    fan_out: usize = 16, 2;
 }
 
 impl Limits {

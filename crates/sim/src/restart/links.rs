@@ -1,7 +1,7 @@
 //! What passes between wardens. Beats may be lost or overtaken. Notes come in order, until their connection breaks.
 
 use super::fleet::{Event, Fleet, Input};
-use lockclock_protocol::restart::{Beat, Note, Peer};
+use lockclock_protocol::restart::{Beat, Delivery, Letter, Note, Peer};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const LATENESS: Duration = Duration::from_micros(100);
 pub struct Link {
     /// It begins with this.
     beat: Option<Beat>,
-    notes: VecDeque<Note>,
+    letters: VecDeque<Letter>,
     /// The most that a note takes on it. Some are much slower than others.
     delay: Duration,
     is_broken: bool,
@@ -48,28 +48,35 @@ impl Fleet {
     }
 
     pub fn send_notes(&mut self, me: Peer) {
-        while let Some((to, note)) = self.warden(me).and_then(|warden| warden.state.poll_note()) {
-            self.watch_for(&note, me, to);
-            if to == me {
-                self.take(me, me, note);
-                continue;
+        while let Some(delivery) = self.warden(me).and_then(|warden| warden.state.poll_delivery()) {
+            match delivery {
+                Delivery::Here(from, note) => {
+                    if from == me {
+                        self.watch_for(&note, me, me);
+                    }
+                    self.take(from, me, note);
+                }
+                Delivery::Away(hops, letter) => {
+                    hops.into_iter().for_each(|to| self.send(me, to, letter.clone()))
+                }
             }
-            let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
-            let number = warden.state.number().expect("it works for an incarnation");
-            let link = self.links.entry((me, to, number)).or_insert_with(|| Link {
-                beat: Some(warden.state.agreement.opening_for(
-                    to.machine,
-                    true,
-                    warden.clock(self.agenda.now()),
-                )),
-                notes: VecDeque::new(),
-                is_broken: false,
-                delay: self.plan.lag * if self.dice.chance(self.plan.slow_links) { 8 } else { 1 },
-            });
-            link.notes.push_back(note);
-            let delay = self.plan.setup.weather.latency + self.dice.up_to(link.delay);
-            self.agenda.after(delay, Event::For(to, Input::Note(me, number)));
         }
+    }
+
+    fn send(&mut self, me: Peer, to: Peer, letter: Letter) {
+        self.watch_for(&letter.note, me, to);
+        let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
+        let (number, now) =
+            (warden.state.number().expect("it works for one"), warden.clock(self.agenda.now()));
+        let link = self.links.entry((me, to, number)).or_insert_with(|| Link {
+            beat: Some(warden.state.opening_for(to, now)),
+            letters: VecDeque::new(),
+            is_broken: false,
+            delay: self.plan.lag * if self.dice.chance(self.plan.slow_links) { 8 } else { 1 },
+        });
+        link.letters.push_back(letter);
+        let delay = self.plan.setup.weather.latency + self.dice.up_to(link.delay);
+        self.agenda.after(delay, Event::For(to, Input::Note(me, number)));
     }
 
     /// Has the next note on a connection arrive, if it can.
@@ -88,21 +95,20 @@ impl Fleet {
         if is_cut {
             return self.agenda.after(RETRY, Event::For(me, Input::Note(from, number)));
         }
-        let (beat, note) = (link.beat.take(), link.notes.pop_front().expect("it has one"));
+        let (beat, letter) = (link.beat.take(), link.letters.pop_front().expect("it has one"));
         beat.into_iter().for_each(|beat| self.with(me, |state, now| state.agreement.handle_beat(beat, now)));
-        if self.intercepts(&note, from, number) {
+        if self.intercepts(&letter.note, from, number) {
             return;
         }
-        self.watch_for(&note, from, me);
+        self.watch_for(&letter.note, from, me);
         let state = &self.warden(me).expect("it lives").state;
         if state.run.incarnation.as_ref().is_some_and(|it| it.number == number && state.works_for(it)) {
-            self.take(from, me, note);
-            self.with(me, |_, _| {});
+            self.with(me, |state, _| state.handle_letter(letter));
         }
     }
 
     fn take(&mut self, from: Peer, me: Peer, note: Note) {
-        if let (Note::Undo(_, interval, records), Some((_, heritage))) =
+        if let (Note::Undo(_, interval, records, _), Some((_, heritage))) =
             (&note, &mut self.disks[usize::from(me.machine)].heritage)
         {
             heritage.undo.add(*interval, records.clone());

@@ -2,7 +2,7 @@
 
 use lockclock_node::sendings::Claim;
 use lockclock_node::standing::Standing;
-use lockclock_protocol::restart::{Beat, CheckpointId, Note, Peer};
+use lockclock_protocol::restart::{Beat, CheckpointId, Letter, Peer};
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::user_signal::UserSignal;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 pub enum Message {
     Beat(Box<Beat>),
     /// In the incarnation of the beat with which the connection began.
-    Note(Box<Note>),
+    Note(Box<Letter>),
     /// This machine has had a signal, at this time by its clock.
     Signalled(u16, Claim, Time),
     /// To a spare: a checkpoint has what the program made of the oldest such signal.

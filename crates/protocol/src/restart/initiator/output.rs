@@ -30,7 +30,7 @@ impl<D: Driver> Initiator<'_, D> {
         manifest.output_file =
             OutputFile::after(manifest.output_file.take(), rules.output_file, [at_first, shown], may_be_same);
         let Some(name) = rules.output_file.map(|it| it.name) else { return Ok(()) };
-        self.term.broadcast(|| Note::OutputFile(name.into()))
+        self.term.broadcast(Note::OutputFile(name.into()))
     }
 
     /// Stops the job if its output would go on without what a filter on another machine has kept.
