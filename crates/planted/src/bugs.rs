@@ -308,6 +308,8 @@ pub enum Bug {
     GrantOutlastsMonitorsLease,
     /// A member that is silent at one monitor counts as stopped, though another may be renewing its lease.
     OneMonitorExpiresLease,
+    /// A member is waited for as long as any monitor hears it, though no monitor hears all.
+    HeardByOneAwaited,
     /// When all monitors have died together, no other member gathers the votes.
     NobodyStandsIn,
     /// When no monitor can be heard, every warden beats to every other.

@@ -5,7 +5,7 @@ use crate::{NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// A registry in which nobody is waiting for anything, since every call that was blocked will be made again.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster(Box<Registry>);
 
 impl Roster {

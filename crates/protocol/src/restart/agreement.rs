@@ -19,13 +19,14 @@ use super::audience::{Audience, Post};
 use super::election::Election;
 use super::lapses::Lapses;
 use super::packed::Packed;
-use super::selection::{Candidate, Selection, Tie, Vote, Watch};
+use super::selection::{Candidate, MAX_VOTES_AGE, Selection, Tie, Vote, Watch};
 use super::witness::Nomination;
 use super::{Beat, Holding, Incarnation, Peer, Ranking};
 use crate::membership::STRANDED_PATIENCE;
 use crate::types::job::Ending;
 use sending::Sending;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The part of the failure timeout for which a lease lasts, so that clocks may run at different rates.
@@ -40,7 +41,7 @@ const MAX_MISSING: usize = 16;
 #[derive(Default)]
 pub struct Agreement {
     own: Beat,
-    current: Option<Incarnation>,
+    current: Option<Arc<Incarnation>>,
     /// Its members' places.
     places: BTreeMap<Peer, usize>,
     audience: Audience,
@@ -51,6 +52,8 @@ pub struct Agreement {
     heard: BTreeMap<Peer, (Beat, Duration)>,
     /// This member's, and those that have been sent to it. Each has the number of its changes.
     votes: BTreeMap<Peer, (u32, Vote)>,
+    /// When this member voted.
+    voted: Duration,
     /// The end of its lease.
     lease: Duration,
     /// No member can be silent before this time.
@@ -91,7 +94,12 @@ impl Agreement {
 
     /// The latest incarnation that is known to have been chosen.
     pub fn current(&self) -> Option<&Incarnation> {
-        self.current.as_ref()
+        self.current.as_deref()
+    }
+
+    /// The same, to keep.
+    pub(super) fn shared_current(&self) -> Option<Arc<Incarnation>> {
+        self.current.clone()
     }
 
     /// The one warden that may count this one into a first incarnation.
@@ -152,7 +160,7 @@ impl Agreement {
         if self.gone.contains(&beat.from.machine) || self.is_of_other_job(&beat) {
             return;
         }
-        // Raft's messages are not repeated, so they count even in a beat that has been overtaken.
+        // Raft's messages and the incarnation may not be repeated, so they count even in a beat that has been overtaken.
         let messages = std::mem::take(&mut beat.election);
         if !messages.is_empty()
             && beat.incarnation() == self.own.incarnation()
@@ -161,9 +169,6 @@ impl Agreement {
         {
             messages.iter().for_each(|message| election.handle_message(message));
         }
-        if self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
-            return;
-        }
         if self.is_first(beat.from.machine) {
             self.own.promise.get_or_insert(beat.from);
         }
@@ -171,6 +176,9 @@ impl Agreement {
             && let Some(theirs) = beat.current.as_ref().and_then(Packed::unpack)
         {
             self.enter(theirs, now);
+        }
+        if self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
+            return;
         }
         if beat.name.is_some() && self.current.is_some() {
             self.note_filtered(beat.shown, beat.filtered_at);
@@ -304,7 +312,7 @@ impl Agreement {
     pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
         let unreached = std::mem::take(&mut self.unreached);
         self.votes.entry(self.own.from).or_insert((0, Vote { cause, holding, unreached, ..Vote::default() }));
-        self.own.has_failed = true;
+        (self.own.has_failed, self.voted) = (true, now);
         self.testify(now);
         self.advance(now);
     }
@@ -437,7 +445,11 @@ impl Agreement {
         let silent = self.silent(now);
         let turn = self.turn(&silent);
         match self.votes.get(&self.own.from) {
-            Some((_, vote)) if vote.silent != silent || !self.lapses.is_empty() => self.testify(now),
+            Some((_, vote))
+                if vote.silent != silent || vote.age != self.votes_age(now) || !self.lapses.is_empty() =>
+            {
+                self.testify(now)
+            }
             _ => {}
         }
         if self.election.is_none() && (self.own.vote.is_none() || turn.is_none()) {
@@ -476,11 +488,16 @@ impl Agreement {
 
     /// Renews what its vote says of the others. Its lapses are no news, and wait for the next regular beat.
     fn testify(&mut self, now: Duration) {
-        let (silent, gaps) = (self.silent(now), self.gaps(now));
+        let (silent, gaps, age) = (self.silent(now), self.gaps(now), self.votes_age(now));
         let (changes, vote) = self.votes.get_mut(&self.own.from).expect("it has voted");
-        (*changes, vote.silent) = (*changes + 1, silent);
+        (*changes, vote.silent, vote.age) = (*changes + 1, silent, age);
         self.lapses.count(&mut vote.lapses, &gaps, now);
         self.own.vote = Some((*changes, Packed::new(vote)));
+    }
+
+    fn votes_age(&self, now: Duration) -> u32 {
+        let timeouts = now.saturating_sub(self.voted).div_duration_f64(self.timeout) as u32;
+        if self.is_monitor() { timeouts.min(MAX_VOTES_AGE) } else { 0 }
     }
 
     /// How many come before this warden in the election, and are not `silent`. Most members never have a turn.
@@ -547,7 +564,7 @@ impl Agreement {
         self.audience.enter(&incarnation, now);
         self.sending.enter(&incarnation, incarnation.members[0] == self.own.from);
         self.places = incarnation.members.iter().copied().zip(0..).collect();
-        self.current = Some(incarnation);
+        self.current = Some(Arc::new(incarnation));
         self.take_stock(now);
     }
 

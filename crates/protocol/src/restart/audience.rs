@@ -9,7 +9,7 @@
 //! Monitors cannot see a cut between two other members. So a member whose connection to another has broken *doubts* that one, and
 //! exchanges beats with it for a while. If the cut lasts, its next vote names that member as silent.
 //!
-//! Why it is safe. Only the choice of the monitors bears on leases, and that follows from the incarnation and the [`Ranking`].
+//! Why it is safe. Only the choice of the monitors bears on leases, and that follows from the incarnation alone.
 
 use super::ranking::Ranking;
 use super::{Incarnation, Peer};
@@ -59,7 +59,7 @@ impl Audience {
     }
 
     pub fn machines(&self) -> u16 {
-        self.ranking.machines.len() as u16
+        self.ranking.machines
     }
 
     /// For as long as the job has not formed, without the machines that are `gone`.
@@ -69,7 +69,7 @@ impl Audience {
     }
 
     pub fn enter(&mut self, incarnation: &Incarnation, now: Duration) {
-        let mut places = self.ranking.places(incarnation);
+        let mut places = Ranking::places(incarnation);
         let others = places.split_off(self.ranking.monitors.min(places.len()));
         places.sort_unstable();
         self.monitors = places.into_iter().map(|place| incarnation.members[place]).collect();

@@ -1,15 +1,15 @@
-//! The order in which members are given duties that only a few can have. Neighbours in it are unlikely to fail together.
+//! The order in which members are given duties that only a few can have. The racks take turns in it.
 
 use super::Incarnation;
 use crate::Limits;
 use crate::job::Job;
-use std::collections::BTreeMap;
+use crate::racks::{Racks, Ring};
 
-/// The same at every warden of a job.
-#[derive(Clone, Default)]
+/// How many have each duty. It is the same at every warden of a job.
+#[derive(Clone, Copy, Default)]
 pub struct Ranking {
-    /// Every machine of the host list.
-    pub(super) machines: Vec<u16>,
+    /// In the host list.
+    pub(super) machines: u16,
     /// How many of the first members are [monitors](super::audience).
     pub(super) monitors: usize,
     /// The most children that a member has in the [tree](super::tree).
@@ -21,20 +21,23 @@ impl Ranking {
     pub fn of(job: &Job) -> Self {
         // The undo log has at least as many keepers as a share has holders.
         let fan_out = job.limits.fan_out.max(job.copies.into());
-        Self { fan_out, ..Self::new(job.machines, job.limits.monitors) }
+        Self { machines: job.machines, monitors: job.limits.monitors, fan_out }
     }
 
-    /// For machines of which nothing is known but their order. Any few of the first are far apart in that.
+    /// For wardens that only have to agree.
     pub fn new(machines: u16, monitors: usize) -> Self {
-        let mut machines = Vec::from_iter(0..machines);
-        machines.sort_by_key(|it| it.reverse_bits());
         Self { machines, monitors, fan_out: Limits::USUAL.fan_out }
     }
 
-    /// The members' places. The initiator's comes first.
-    pub(super) fn places(&self, incarnation: &Incarnation) -> Vec<usize> {
-        let others = incarnation.members.iter().map(|it| it.machine).zip(0..).skip(1);
-        let others = BTreeMap::from_iter(others);
-        [0].into_iter().chain(self.machines.iter().filter_map(|it| others.get(it).copied())).collect()
+    /// The members' places, in that order. The initiator's comes first.
+    pub fn places(incarnation: &Incarnation) -> Vec<usize> {
+        let members = &incarnation.members;
+        let mut places = Vec::from_iter(0..members.len());
+        places.sort_by_key(|&place| members[place].machine);
+        let ring = Ring::new(places.len(), Racks::named(places.iter().map(|&it| members[it].rack)), 1);
+        let mut spread = Vec::from_iter(ring.spread().into_iter().map(|it| places[it]));
+        let first = spread.iter().position(|&place| place == 0).expect("there is an initiator");
+        spread.rotate_left(first);
+        spread
     }
 }

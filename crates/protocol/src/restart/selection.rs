@@ -17,6 +17,8 @@ use std::time::Duration;
 const MAX_DROPS: usize = 2;
 /// Futile restarts after which a member is no longer kept for its shares while another cannot hear it. It is awaited instead.
 const MAX_REPAIRS: u8 = 2;
+/// After so many failure timeouts in which no monitor has had every vote, one goes on without members that most others hear.
+pub const MAX_VOTES_AGE: u32 = 6;
 
 /// A stopped member's part in choosing the successor.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub struct Vote {
     pub silent: Vec<Peer>,
     /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
     pub unreached: Vec<Peer>,
+    /// From a monitor: the whole failure timeouts since it voted, up to [`MAX_VOTES_AGE`]. After one, no lease of its granting is left.
+    pub age: u32,
     /// Those that it has heard [worst](super::lapses::Lapses::count).
     pub lapses: Vec<(Peer, Duration)>,
 }
@@ -63,6 +67,17 @@ impl BadLinks {
     }
 }
 
+/// Whether a member that is no monitor has no lease from these, and is not worth waiting for.
+fn is_given_up(member: Peer, monitors: &[&Vote]) -> bool {
+    planted::bug!(OneMonitorExpiresLease => return true);
+    let (deaf, hearing): (Vec<&Vote>, Vec<&Vote>) =
+        monitors.iter().partition(|it| it.silent.contains(&member));
+    planted::bug!(HeardByOneAwaited => return hearing.is_empty());
+    // One that hears it has its vote, and may yet find a successor that keeps it.
+    let age = if deaf.len() > hearing.len() { 1 } else { MAX_VOTES_AGE };
+    hearing.iter().all(|it| it.age >= age)
+}
+
 /// What one member knows, once no member can be running any more.
 pub struct Selection<'a> {
     current: &'a Incarnation,
@@ -94,14 +109,11 @@ impl<'a> Selection<'a> {
         let accused = votes.iter().filter(|(voter, _)| !cut_off.contains(voter)).flat_map(|it| &it.1.silent);
         accused.for_each(|&peer| *accusers.entry(peer).or_default() += 1);
         let has_lost_majority = |peer: &Peer| accusers.get(peer).is_some_and(|&count| is_majority(count));
-        let silent_at = |monitor| votes.get(monitor).map(|it| &it.silent[..]).unwrap_or_default();
         let grantors = watch.monitors.iter().filter(|it| !has_lost_majority(it));
+        let grantors = grantors.map(|it| votes.get(it).copied()).collect::<Option<Vec<_>>>()?;
         let mut expired = BTreeSet::from_iter(watch.silent.iter().copied());
         planted::bug!(StandInIsHasty => expired.extend(current.members.iter().filter(|it| !votes.contains_key(it))));
-        for silent in grantors.map(|it| BTreeSet::from_iter(silent_at(it))) {
-            planted::bug!(OneMonitorExpiresLease => continue);
-            expired.retain(|it| silent.contains(it));
-        }
+        expired.retain(|&member| is_given_up(member, &grantors));
         let is_expired = |peer: &Peer| {
             if watch.monitors.contains(peer) { has_lost_majority(peer) } else { expired.contains(peer) }
         };

@@ -204,13 +204,13 @@ impl State {
     /// To follow every change. Acts on what the agreement has come to, and tells whether that is a new incarnation.
     /// Whatever that does not begin from is dropped. A spare keeps the shares that it does, in case their other copies are lost.
     pub fn follow(&mut self, now: Duration) -> bool {
-        let new = self.agreement.current().filter(|current| Some(current.number) != self.number()).cloned();
+        let new = self.agreement.shared_current().filter(|current| Some(current.number) != self.number());
         let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
         self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
         is_new
     }
 
-    fn enter(&mut self, incarnation: Incarnation) {
+    fn enter(&mut self, incarnation: Arc<Incarnation>) {
         self.outlet.enter(incarnation.number, incarnation.members.first() == Some(&self.me));
         let checkpoint = incarnation.place_of(self.me).map(|_| incarnation.checkpoint);
         // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
@@ -232,8 +232,8 @@ impl State {
             self.agreement.offer(Holding { shares: self.shares.sizes(), ..Holding::default() });
         }
         let is_over = is_resuming || checkpoint.is_none();
-        let tree = Tree::new(self.me, &incarnation, &self.ranking).unwrap_or_default();
-        self.run = Run { incarnation: Some(Arc::new(incarnation)), tree, is_over, ..Run::default() };
+        let tree = Tree::new(self.me, &incarnation, self.ranking).unwrap_or_default();
+        self.run = Run { incarnation: Some(incarnation), tree, is_over, ..Run::default() };
     }
 
     /// Makes the checkpoint that has been proposed the last, and drops what only the one before it needs.

@@ -40,9 +40,9 @@ pub struct Tree {
 
 impl Tree {
     /// Nothing, for a spare.
-    pub fn new(me: Peer, incarnation: &Incarnation, ranking: &Ranking) -> Option<Self> {
+    pub fn new(me: Peer, incarnation: &Incarnation, ranking: Ranking) -> Option<Self> {
         let members =
-            Vec::from_iter(ranking.places(incarnation).into_iter().map(|it| incarnation.members[it]));
+            Vec::from_iter(Ranking::places(incarnation).into_iter().map(|it| incarnation.members[it]));
         let numbers = BTreeMap::from_iter(members.iter().copied().zip(0..));
         Some(Self { me: *numbers.get(&me)?, members, numbers, fan_out: ranking.fan_out })
     }

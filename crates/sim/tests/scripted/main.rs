@@ -3,6 +3,7 @@
 mod ahead;
 mod budgets;
 mod conditions;
+mod crowd;
 mod cuts;
 mod data_races;
 mod debts;
@@ -18,6 +19,7 @@ mod held_back;
 mod large;
 mod loans;
 mod meshes;
+mod monitors;
 mod neighbours;
 mod nested;
 mod overtaking;

@@ -25,6 +25,7 @@ use crate::held_back::*;
 use crate::large::*;
 use crate::loans::*;
 use crate::meshes::*;
+use crate::monitors::*;
 use crate::neighbours::*;
 use crate::overtaking::*;
 use crate::overwrites::*;
@@ -173,6 +174,17 @@ catches! {
     repair_in_one_rack: RepairIgnoresRacks by nor_does_that_of_a_second_once_the_first_is_back,
     voters_left_in_one_rack: VotersStayInOneRack by nor_does_that_of_a_second_once_the_first_is_back saying "waited in vain",
     holders_in_one_rack: HoldersShareRack by a_job_goes_back_after_the_loss_of_a_machine_and_then_of_a_rack,
+    grant_outlasts_monitors_lease: GrantOutlastsMonitorsLease by a_monitor_that_is_cut_off_with_some_members_grants_them_no_more_than_it_has saying "may still change files",
+    one_monitor_expires_lease: OneMonitorExpiresLease by a_member_that_one_monitor_misses_may_have_a_lease_from_another saying "may still change files",
+    heard_by_one_awaited: HeardByOneAwaited by members_that_only_one_monitor_each_can_hear_are_left_out saying "waited in vain",
+    nobody_stands_in: NobodyStandsIn by a_job_outlives_the_death_of_all_its_monitors_and_the_next_in_line saying "waited in vain",
+    stand_in_is_hasty: StandInIsHasty by a_job_outlives_the_death_of_all_its_monitors_and_the_next_in_line saying "are left out",
+    everybody_stands_in: EverybodyStandsIn by an_outage_brings_no_beats_from_all_to_all_and_costs_no_machine saying "beats in an outage",
+    broken_link_not_watched: BrokenLinkNotWatched by a_cut_between_two_ordinary_members_costs_one_of_them saying "failed 10 times",
+    monitors_blamed: MonitorsBlamed by many_members_with_bad_links_are_left_out_and_not_the_monitors saying "are left out",
+    notes_take_short_cuts: NotesTakeShortCuts by no_members_messages_or_connections_grow_with_the_job saying "connections for notes",
+    kept_before_children_have: KeptBeforeChildrenHave by only_a_record_that_members_read_waits_for_all_of_them saying "has not waited",
+    short_log_inherited: ShortLogInherited by a_member_that_a_record_has_not_reached_goes_back_by_a_keepers_log saying "lacks a record",
     crowded_runner: RunnersRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     crowded_spare: SparesRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",
