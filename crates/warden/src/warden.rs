@@ -154,14 +154,14 @@ pub fn run(
 
 /// A connection that cannot be taken for want of a descriptor would wait for ever.
 fn afford_connections(machine: u16, machines: usize) -> anyhow::Result<()> {
-    /// The first machine has a connection for beats and one for notes, both to and from each.
-    const PER_MACHINE: u64 = 4;
+    /// A monitor has a connection for beats to each machine, and one from each. It has them for notes with up to so many.
+    const NOTE_PARTNERS: usize = 48;
     /// Its streams, its listeners and its node's pipes take at least so many.
     const BESIDES: u64 = 8;
     lockclock_launch::nodes::local::raise_descriptor_limit();
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     anyhow::ensure!(
-        machine > 0 || limit >= PER_MACHINE * machines as u64 + BESIDES,
+        machine > 0 || limit >= 2 * (machines + machines.min(NOTE_PARTNERS)) as u64 + BESIDES,
         "a limit of {limit} open files is too low for {machines} machines; raise `ulimit -n`"
     );
     Ok(())

@@ -219,7 +219,7 @@ pub trait Driver {
             self.change(|state| state.run.noted = 0)?;
             self.send(self.initiator(), Note::Undo(self.me(), interval, records.to_vec(), reach))?;
             planted::bug!(ChangedBeforeLogged => continue);
-            self.until(|state| (state.run.noted == state.run.tree.keepers()).then_some(())).await?;
+            self.until(|state| (state.run.noted == state.run.tree.log_holders()).then_some(())).await?;
         }
         Ok(())
     }

@@ -139,7 +139,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         term.keep(Entry::Heritage(&heritage)).map_err(Failure::Obstacle)?;
         term.change(|state| state.outlet.has_begun = true)?;
         term.change(|state| {
-            state.run.may_lack_records = !term.rules().has_data && !state.run.tree.is_keeper()
+            state.run.may_lack_records = !term.rules().has_data && !state.run.tree.holds_log()
         })?;
         if heritage.manifest.ending.is_some() {
             return Ok(());

@@ -32,7 +32,7 @@ pub enum Note {
     Undo(Peer, CheckpointId, Vec<Record>, Reach),
     /// For the sender's parent: this member's `Undo` is kept by all from the sender down.
     Kept(Peer),
-    /// From a keeper: your `Undo` is kept here, and if it is for all, by all below.
+    /// From a holder of the log: your `Undo` is kept here, and if it is for all, by all below.
     Noted,
     /// For a member that does not know the checkpoint from which the incarnation begins.
     Heritage(Box<Heritage>),

@@ -19,7 +19,7 @@ pub struct Ranking {
 impl Ranking {
     /// For a job's wardens.
     pub fn of(job: &Job) -> Self {
-        // The undo log has at least as many keepers as a share has holders.
+        // The undo log has at least as many holders as a share.
         let fan_out = job.limits.fan_out.max(job.copies.into());
         Self { machines: job.machines, monitors: job.limits.monitors, fan_out }
     }

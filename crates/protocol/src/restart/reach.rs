@@ -1,8 +1,8 @@
 //! For whom a record of the undo log waits. Every member gets every record, in the initiator's order.
 //!
-//! Why it is safe. A record that waits only for the [keepers](super::tree) is one that no member reads until the job goes back, or until
-//! an order has come, which follows it on the same path. Once workers may have run, only keepers count as heirs of the log. Disks do not
-//! say who was a keeper, so with `--data` every record waits for all.
+//! Why it is safe. A record that waits only for the [holders](super::tree) is one that no member reads until the job goes back, or until
+//! an order has come, which follows it on the same path. Once workers may have run, only holders count as heirs of the log. Disks do not
+//! say who was a holder, so with `--data` every record waits for all.
 
 use super::{Incarnation, Record};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reach {
     /// The initiator and its children.
-    Keepers,
+    Holders,
     /// Every member.
     All,
 }
@@ -28,6 +28,6 @@ impl Reach {
             }
             _ => false,
         };
-        if !has_data && records.iter().all(is_only_for_going_back) { Self::Keepers } else { Self::All }
+        if !has_data && records.iter().all(is_only_for_going_back) { Self::Holders } else { Self::All }
     }
 }

@@ -80,7 +80,7 @@ pub struct Run {
     pub(super) has_many_readings: bool,
     /// The latest interval in which the program has done what cannot be undone.
     pub(super) exposed_in: Option<CheckpointId>,
-    /// How many keepers have answered this member's last [`Note::Undo`].
+    /// How many holders have answered this member's last [`Note::Undo`].
     pub(super) noted: usize,
     /// For each member whose `Undo` waits for all: how many have kept that, of this one and its children.
     kept: BTreeMap<Peer, usize>,
@@ -373,7 +373,7 @@ impl State {
                 heritage.undo.add(interval, records);
                 if reach == Reach::All && !is_initiator {
                     self.note_kept(origin);
-                } else if self.run.tree.is_keeper() {
+                } else if self.run.tree.holds_log() {
                     self.post(origin, Note::Noted);
                 }
             }
@@ -408,7 +408,7 @@ impl State {
         planted::bug!(KeptBeforeChildrenHave => *count = self.run.tree.children().len() + 1);
         if *count > self.run.tree.children().len() {
             self.run.kept.remove(&origin);
-            match self.run.tree.parent().filter(|_| !self.run.tree.is_keeper()) {
+            match self.run.tree.parent().filter(|_| !self.run.tree.holds_log()) {
                 Some(parent) => self.post(parent, Note::Kept(origin)),
                 None => self.post(origin, Note::Noted),
             }

@@ -1,7 +1,7 @@
 //! The paths that notes take among the members of one incarnation, so that none has many connections.
 //!
-//! The members form a tree, with the initiator at its root. Its children and it are the *keepers*: they also reach each
-//! other directly, and a record of the undo log may wait only for them. In a small job every member is one.
+//! The members form a tree, with the initiator at its root. Its children and it are the *holders* of the undo log: they also reach each
+//! other directly, and a record may wait only for them. In a small job every member is one.
 //!
 //! Why it is safe. Each connection keeps its order, and each member passes letters on in the order in which they came. All that the
 //! initiator sends to one member takes one path, whether it is for that member alone or for all. So does all that it is sent by one.
@@ -62,12 +62,12 @@ impl Tree {
         levels.map(|level| level.len()).take_while(|&count| count > 0).sum()
     }
 
-    pub fn keepers(&self) -> usize {
+    pub fn log_holders(&self) -> usize {
         self.members.len().min(self.fan_out + 1)
     }
 
-    pub fn is_keeper(&self) -> bool {
-        self.me < self.keepers()
+    pub fn holds_log(&self) -> bool {
+        self.me < self.log_holders()
     }
 
     /// Those to whom this member passes a letter on.
@@ -79,14 +79,14 @@ impl Tree {
         };
         let Some(&number) = self.numbers.get(&to).filter(|&&it| it != self.me) else { return Vec::new() };
         planted::bug!(NotesTakeShortCuts => return vec![to]);
-        let keeper = self
+        let holder = self
             .path_up(number)
-            .find(|&it| it < self.keepers())
-            .filter(|&it| self.is_keeper() && it != self.me);
+            .find(|&it| it < self.log_holders())
+            .filter(|&it| self.holds_log() && it != self.me);
         match letter.note {
             // A share has few holders, and is too large to be passed on.
             Note::Piece(_) | Note::Taken => vec![to],
-            _ => Vec::from_iter(keeper.or(self.towards(number)).map(|it| self.members[it])),
+            _ => Vec::from_iter(holder.or(self.towards(number)).map(|it| self.members[it])),
         }
     }
 

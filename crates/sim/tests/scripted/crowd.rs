@@ -123,7 +123,7 @@ impl Crowd {
         crowd
     }
 
-    /// The machines in the order in which they get duties. The first are the monitors, and the keepers.
+    /// The machines in the order in which they get duties. The first are the monitors, and the holders.
     pub fn ranking(&self) -> Vec<u16> {
         let latest = self.latest().expect("the job has formed");
         Ranking::places(&latest).into_iter().map(|it| latest.members[it].machine).collect()

@@ -7,7 +7,7 @@ use lockclock_protocol::restart::{Place, Record};
 use std::collections::BTreeSet;
 
 const MONITORS: usize = Limits::USUAL.monitors;
-const KEEPERS: usize = Limits::USUAL.fan_out + 1;
+const LOG_HOLDERS: usize = Limits::USUAL.fan_out + 1;
 const MACHINES: u16 = 40;
 
 /// A record that only going back reads.
@@ -73,7 +73,7 @@ fn assert_bounded(machines: u16) {
     );
     // Those of the job's forming, and of two incarnations.
     assert!(beaten_to <= 3 * MONITORS && per_second(beats) <= 8 * MONITORS, "a member's beats grow");
-    assert!(written_to <= 4 * KEEPERS, "a member has {written_to} connections for notes");
+    assert!(written_to <= 4 * LOG_HOLDERS, "a member has {written_to} connections for notes");
     assert!(letters <= 1200, "a member has sent {letters} letters");
     assert!(
         per_second(most(|it| it.beats, true)) <= 10 * usize::from(machines),
@@ -82,13 +82,22 @@ fn assert_bounded(machines: u16) {
 }
 
 #[test]
-pub fn no_members_messages_or_connections_grow_with_the_job() {
+fn no_members_messages_or_connections_grow_with_the_job() {
     [64, 256].into_iter().for_each(assert_bounded);
 }
 
 #[test]
 fn nor_among_a_thousand_machines() {
     assert_bounded(1024);
+}
+
+#[test]
+pub fn nor_do_its_connections_when_every_machine_changes_a_file() {
+    let mut crowd = Crowd::start(4 * MACHINES, |_| {});
+    let answers = Vec::from_iter((0..4 * MACHINES).map(|machine| crowd.log(machine, plain_record())));
+    crowd.until("the records", |_| answers.iter().all(|it| it.get()));
+    let most = crowd.counts.iter().map(|it| it.written_to.len()).max();
+    assert!(most <= Some(3 * LOG_HOLDERS), "a member has {most:?} connections for notes");
 }
 
 #[test]
@@ -132,6 +141,7 @@ pub fn a_monitor_that_is_cut_off_with_some_members_grants_them_no_more_than_it_h
     let mut crowd = crowd();
     let ranking = crowd.ranking();
     let side = [ranking[1], ranking[20], ranking[21]];
+    side.iter().for_each(|&machine| crowd.slow_down(machine, TIMEOUT));
     crowd.cut = between(&side, &Vec::from_iter((0..MACHINES).filter(|it| !side.contains(it))));
     assert_goes_on_without(crowd, &side);
 }
@@ -192,7 +202,7 @@ fn crowd_with_a_straggler() -> (Crowd, u16) {
     let ranking = crowd.ranking();
     let last = ranking[ranking.len() - 1];
     crowd.stalled = Box::new(move |_, to| to == last);
-    (crowd, ranking[KEEPERS])
+    (crowd, ranking[LOG_HOLDERS])
 }
 
 #[test]
@@ -208,7 +218,7 @@ pub fn only_a_record_that_members_read_waits_for_all_of_them() {
 }
 
 #[test]
-pub fn a_member_that_a_record_has_not_reached_goes_back_by_a_keepers_log() {
+pub fn a_member_that_a_record_has_not_reached_goes_back_by_a_holders_log() {
     let (mut crowd, writer) = crowd_with_a_straggler();
     let is_logged = crowd.log(writer, plain_record());
     crowd.until("the record", |_| is_logged.get());
