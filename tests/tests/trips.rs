@@ -29,3 +29,22 @@ fn threads_that_compute_for_long_between_calls_of_rand_take_no_turns() {
     let counts = Constructs::new("dealing.c", &[]).count(4, 1, &["slow_draws"]);
     assert!(counts.least("slow_draws") < 100, "{:?}", counts.hops);
 }
+
+#[test]
+#[test]
+fn starting_and_ending_take_fewer_trips_than_there_are_threads() {
+    const THREADS: u32 = 64;
+    for arguments in [&[][..], &["exits"]] {
+        let program = Constructs::new("lifetime.c", &[]);
+        let counts = program.count(16, THREADS / 16, arguments);
+        let ending = counts.report["counters"]["hops_to_end"].as_u64().unwrap() as u32 / 2;
+        assert!(
+            counts.most("start") < THREADS && (1..THREADS).contains(&ending),
+            "{:?}, {ending}",
+            counts.hops
+        );
+        let read = |name: &str| std::fs::read_to_string(program.sandbox.path(name)).unwrap();
+        (0..THREADS).for_each(|thread| assert_eq!(read(&format!("part{thread}")), thread.to_string()));
+        assert_eq!(read("common"), "321");
+    }
+}

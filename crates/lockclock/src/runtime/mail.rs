@@ -6,6 +6,7 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_sys::futex::Deadline;
+use std::collections::BTreeSet;
 
 /// Sends mail, and sleeps until all of it is on the line.
 pub fn send(to: Peer, mail: Mail) {
@@ -25,13 +26,13 @@ pub(super) fn post(request: Request) {
     });
 }
 
-/// Has the responses of this worker kept for [`response`]. A process awaits those of one worker at a time.
-pub fn expect(worker: WorkerId) {
-    on_private_stack(move || with_driver(|driver| driver.mailbox().expect(worker)));
+/// Has the responses of these workers kept for [`response`], and no longer those of any other.
+pub fn expect(workers: BTreeSet<WorkerId>) {
+    on_private_stack(move || with_driver(move |driver| driver.mailbox().expect(workers)));
 }
 
-/// The next [`Mail::Response`], or [`Mail::Gone`]. It may give up before the deadline, as for a signal.
-pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
+/// The next [`Mail::Response`], or [`Mail::Gone`], and its sender. It may give up before the deadline, as for a signal.
+pub fn response(deadline: Option<Deadline>) -> Option<(WorkerId, Mail)> {
     let take = || {
         with_driver(|driver| {
             driver.sort_mail();

@@ -26,13 +26,17 @@ enum Order {
     Leave,
 }
 
-/// The teams that have been made of one pool's threads, by size. The largest is the whole pool.
 #[derive(Default)]
-struct Pool(BTreeMap<u32, Team>);
+struct Pool {
+    /// The teams that have been made of its threads, by size. The largest is the whole pool.
+    teams: BTreeMap<u32, Team>,
+    /// The blocks of the heap from which those have had their arguments.
+    seats: Vec<usize>,
+}
 
 impl Pool {
     fn whole(&self) -> Team {
-        self.0.last_key_value().map_or(Team::ALONE, |(_, &team)| team)
+        self.teams.last_key_value().map_or(Team::ALONE, |(_, &team)| team)
     }
 }
 
@@ -48,14 +52,15 @@ fn with_pool<R>(depth: usize, work: impl FnOnce(&mut Pool) -> R) -> R {
 
 /// The team of `size` threads that this one leads at that depth. If it needs more threads, they are started.
 pub fn team_of(size: u32, depth: usize, settings: &Settings) -> Team {
-    let (known, whole) = with_pool(depth, |pool| (pool.0.get(&size).copied(), pool.whole()));
+    let (known, whole) = with_pool(depth, |pool| (pool.teams.get(&size).copied(), pool.whole()));
     known.unwrap_or_else(|| {
         let team = Team::new(size);
         if size > whole.size {
             whole.broadcast(|| Order::Regroup(team));
-            (whole.size..size).for_each(|number| recruit(team.seen_by(number), depth, settings));
+            let seats = recruit((whole.size..size).map(|number| team.seen_by(number)), depth, settings);
+            with_pool(depth, |pool| pool.seats.push(seats));
         }
-        with_pool(depth, |pool| pool.0.insert(size, team));
+        with_pool(depth, |pool| pool.teams.insert(size, team));
         team
     })
 }
@@ -71,7 +76,8 @@ pub fn dismiss_all() {
         pool.whole().broadcast(|| Order::Leave);
         // By then all have read that order.
         pool.whole().barrier();
-        pool.0.values().for_each(|team| team.disband());
+        pool.teams.values().for_each(|team| team.disband());
+        pool.seats.iter().for_each(|&block| super::free(block as _));
     }
 }
 
@@ -90,7 +96,9 @@ fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
     if *worker == MAIN { Some(Place((number * room / size) as u32)) } else { None }
 }
 
-fn recruit(whole: Team, depth: usize, settings: &Settings) {
+/// Starts a thread for each view of the whole team. Their arguments are written first, in the block that it gives. Were anything stored
+/// between two starts, on a page that an earlier thread had read, each start would wait for a publication.
+fn recruit(members: impl Iterator<Item = Team>, depth: usize, settings: &Settings) -> usize {
     if runtime::welcome().job.on_failure() == OnFailure::Continue {
         stop(format_args!(
             "began an OpenMP region, whose team cannot go on without one of its threads; run it without \
@@ -98,15 +106,18 @@ fn recruit(whole: Team, depth: usize, settings: &Settings) {
         ));
     }
     crate::atomics::runs::choose_one_lock();
-    let place = place_for(whole, depth, settings);
-    creation::spawn(serve, heap::copy_of(&[(whole, place)]).cast(), settings.stack_bytes, place);
+    let seats = Vec::from_iter(members.map(|whole| (whole, place_for(whole, depth, settings))));
+    let block = heap::copy_of(&seats);
+    for (index, &(_, place)) in seats.iter().enumerate() {
+        creation::spawn(serve, block.wrapping_add(index).cast(), settings.stack_bytes, place);
+    }
+    block.expose_provenance()
 }
 
 /// The life of a pool's thread.
 unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
     // SAFETY: `recruit` put it there.
     let (mut whole, place) = unsafe { argument.cast::<(Team, Option<Place>)>().read() };
-    super::free(argument);
     GIVEN_PLACE.get_or_init(|| place);
     loop {
         runtime::note(Note::Idle);

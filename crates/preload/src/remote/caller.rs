@@ -65,7 +65,7 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool, deadline: Option<Deadline>) -> Self {
-        mail::expect(peer.worker);
+        mail::expect([peer.worker].into());
         Self { peer, interrupts, deadline }
     }
 
@@ -73,6 +73,11 @@ impl<'a> Caller<'a> {
     pub fn call(&mut self, head: &[u8], bulk: &[&[u8]]) -> Option<Message> {
         self.send_whole(head, bulk)?;
         self.receive_whole()
+    }
+
+    /// One that only sends. The responses are [collected](super::ask_all) together.
+    pub fn beside_others(peer: Peer) -> Self {
+        Self { peer, interrupts: &|| false, deadline: None }
     }
 }
 
@@ -89,7 +94,7 @@ impl Line for Caller<'_> {
             }
             mortality.heed();
             match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
-                Some(Mail::Response(mail)) => return Some(mail),
+                Some((_, Mail::Response(mail))) => return Some(mail),
                 Some(_) => return None,
                 None if has_job_ended() || self.deadline.is_some_and(Deadline::has_passed) => return None,
                 None if (self.interrupts)() => self.send(Kind::Interrupt.with(Vec::new())),

@@ -11,6 +11,7 @@ pub mod coherence;
 pub mod descriptors;
 pub mod handover;
 pub mod identity;
+mod many;
 pub mod mapped;
 pub mod opened;
 pub mod parked;
@@ -19,6 +20,7 @@ pub mod renumbering;
 pub mod vacancies;
 
 pub use caller::{forget_nodes, locate, located, suppose_at};
+pub use many::ask_all;
 
 use crate::base::context::{MAIN, me};
 use crate::base::layout::VIEWS;
@@ -55,6 +57,12 @@ fn encode<A: Carried, R: Carried>(work: Bulky<A, R>, argument: A) -> Vec<u8> {
         postcard::to_stdvec(&(result, descriptors::take_released())).expect("a result can be encoded")
     };
     postcard::to_stdvec(&(runner as usize, work as usize, argument)).expect("an argument can be encoded")
+}
+
+fn decode<R: Carried>(head: &[u8]) -> R {
+    let (result, released): (_, Vec<c_int>) = postcard::from_bytes(head).expect("the same library wrote it");
+    descriptors::release(&released);
+    result
 }
 
 /// For a deputy: does an RPC, and gives the response.
@@ -171,10 +179,7 @@ fn exchange<R: Carried>(
     let exchange = || {
         let mut caller = Caller::new(locate(worker)?, interrupts, deadline);
         let Message { head, bulk } = call(&mut caller)?;
-        let (result, released): (_, Vec<c_int>) =
-            postcard::from_bytes(&head).expect("the same library wrote it");
-        descriptors::release(&released);
-        Some((result, bulk))
+        Some((decode(&head), bulk))
     };
     // A checkpoint has no mail in it.
     runtime::ordering::aside(|| runtime::privately(|| runtime::pause::forbidden(exchange)))

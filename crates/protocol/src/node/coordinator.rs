@@ -226,6 +226,11 @@ impl Coordinator {
                 let place = start.place.unwrap_or(cx.job.place_of(WorkerId(self.spawned as u32)));
                 self.asks.push(Ask::Spawn(creator, number, start.bytes, cx.view.node_for(place, &cx.job)));
             }
+            // It may be about to look for all other threads too, which its node can then tell it.
+            Ask::Question(worker, _, Question::Locate(_)) => {
+                self.tell_untold(registry.workers[worker.0 as usize].node, registry, cx);
+                self.asks.push(ask)
+            }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)
             }
@@ -289,12 +294,19 @@ impl Coordinator {
             return;
         }
         for node in cx.view.nodes().collect::<Vec<_>>() {
-            let told = self.told.entry(node).or_default();
-            if registry.facts.iter().skip(weighed.max(*told)).any(|fact| fact.concerns(node)) {
-                let untold = &registry.facts[std::mem::replace(told, count)..];
-                let facts = untold.iter().map(|fact| fact.for_node(node)).collect();
-                cx.send(node, Message::FromCoordinator(FromCoordinator::Facts { facts, time: cx.time }));
+            let told = *self.told.entry(node).or_default();
+            if registry.facts.iter().skip(weighed.max(told)).any(|fact| fact.concerns(node)) {
+                self.tell_untold(node, registry, cx);
             }
+        }
+    }
+
+    fn tell_untold(&mut self, node: NodeId, registry: &Registry, cx: &mut Context) {
+        let count = registry.facts.len();
+        if let Some(told) = self.told.get_mut(&node).filter(|told| **told < count) {
+            let untold = &registry.facts[std::mem::replace(told, count)..];
+            let facts = untold.iter().map(|fact| fact.for_node(node)).collect();
+            cx.send(node, Message::FromCoordinator(FromCoordinator::Facts { facts, time: cx.time }));
         }
     }
 

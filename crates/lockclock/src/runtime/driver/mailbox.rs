@@ -2,14 +2,14 @@
 
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::{Mail, Peer};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 #[derive(Default)]
 pub struct Mailbox {
     pub requests: VecDeque<(Peer, Mail)>,
-    /// The worker that was last sent a request, and those of its responses that have not been taken.
-    awaited: Option<WorkerId>,
-    pub responses: VecDeque<Mail>,
+    /// The workers that were last sent a request, and those of their responses that have not been taken.
+    awaited: BTreeSet<WorkerId>,
+    pub responses: VecDeque<(WorkerId, Mail)>,
     /// Whether this worker's interrupt has reached all others. An RPC may be on its way meanwhile.
     pub has_interrupted: bool,
 }
@@ -22,14 +22,13 @@ impl Mailbox {
             Mail::Response(ref bytes) if bytes.is_empty() => return self.has_interrupted = true,
             Mail::Response(_) => {}
         }
-        if self.awaited == Some(from.worker) {
-            self.responses.push_back(mail);
+        if self.awaited.contains(&from.worker) {
+            self.responses.push_back((from.worker, mail));
         }
     }
 
-    pub fn expect(&mut self, worker: WorkerId) {
-        if self.awaited.replace(worker) != Some(worker) {
-            self.responses.clear();
-        }
+    pub fn expect(&mut self, workers: BTreeSet<WorkerId>) {
+        self.responses.retain(|(from, _)| workers.contains(from));
+        self.awaited = workers;
     }
 }

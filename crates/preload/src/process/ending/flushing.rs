@@ -2,7 +2,7 @@
 
 use crate::base::stream_fields::{count_pending, drop_buffered, fields, unflushed};
 use crate::base::system_call::borrow;
-use crate::remote::descriptors::is_channel;
+use crate::remote::descriptors::{is_channel, regular};
 use crate::services::output;
 use libc::{FILE, c_int};
 use lockclock::next;
@@ -10,16 +10,30 @@ use lockclock::runtime::Deadline;
 use lockclock_memory::PAGE_SIZE;
 use rustix::net::sockopt::{set_socket_send_buffer_size, socket_send_buffer_size};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a stream's lock is waited for. Its holder may have halted, and `exit` would not have waited either.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 const LOCK_POLL: Duration = Duration::from_micros(200);
 
+/// Stands for a stream that may lead to any file, and for more inodes than are listed.
+pub const ANY: u64 = 0;
+const MOST_LISTED: usize = 4096;
+
 fn chosen(is_wanted: impl Fn(c_int) -> bool) -> impl Iterator<Item = *mut FILE> {
     // SAFETY: they are open.
     let descriptor_of = |stream: *mut FILE| unsafe { fields(stream.addr()) }.descriptor;
     unflushed().filter(move |&it| output::index_of_stream(it).is_none() && is_wanted(descriptor_of(it)))
+}
+
+/// The inodes of the files of those whose descriptors are wanted.
+pub fn inodes(is_wanted: impl Fn(c_int) -> bool) -> BTreeSet<u64> {
+    // SAFETY: they are open.
+    let inode_of =
+        |stream: *mut FILE| regular(unsafe { fields(stream.addr()) }.descriptor).map_or(ANY, |it| it.st_ino);
+    let inodes = BTreeSet::from_iter(chosen(is_wanted).map(inode_of));
+    if inodes.len() > MOST_LISTED { [ANY].into() } else { inodes }
 }
 
 /// Flushes those whose descriptors are wanted. `exit` tells nobody of an error here.

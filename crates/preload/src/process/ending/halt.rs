@@ -20,9 +20,10 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
 use lockclock_sys::process::JOB_ENDED;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How long a thread that is found in the middle of using a stream runs on, to reach a better place.
 const FINISHING_TIME: Duration = Duration::from_millis(200);
@@ -38,16 +39,20 @@ pub struct Order {
     /// `None` if it is to wait for another order. Otherwise it sends on its output, and perhaps flushes its files.
     pub flushes_files: Option<bool>,
     pub publishes: bool,
+    /// Whether it must wait for its turn to flush files, since other threads may have streams on the same.
+    pub takes_turns: bool,
     /// It is to conduct the end for this thread.
     pub stands_in_for: Option<WorkerId>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Progress {
     Running,
     Halted,
     /// It waits for the reader of the job's output.
     Printing,
+    /// It has done all but flush the files with these inodes.
+    AwaitsTurn(BTreeSet<u64>),
     Done,
     /// It can neither stand in nor use a mapping. So it has flushed all but its [regular files](flush_regular_files).
     AtBarrier,
@@ -61,8 +66,8 @@ struct State {
 static STATE: ProcessWide<State> = ProcessWide::new(State { order: None, progress: Progress::Running });
 /// Whether a signal is on its way to the thread, or waits for it to leave the runtime.
 static IS_SIGNALLED: Flag = Flag::new();
-/// When such a signal first reached it.
-static FIRST_SIGNALLED: OnceLock<Instant> = OnceLock::new();
+/// Until when it may run on, once such a signal has reached it.
+static RUNS_UNTIL: OnceLock<Deadline> = OnceLock::new();
 static IS_ADOPTED: Flag = Flag::new();
 static CONDUCT: OnceLock<fn(Order, WorkerId)> = OnceLock::new();
 
@@ -85,6 +90,9 @@ pub fn note_retired() {
 pub fn tell(order: Order) {
     let is_running = STATE.with(|state| {
         state.order = Some(order);
+        if !order.takes_turns && matches!(state.progress, Progress::AwaitsTurn(_)) {
+            state.progress = Progress::Halted;
+        }
         state.progress == Progress::Running
     });
     if is_running {
@@ -103,8 +111,8 @@ pub fn attend(order: Order) -> Progress {
     tell(order);
     let (deadline, mut sleep) = (Deadline::after(REPORT_GAP), SHORTEST_SLEEP);
     loop {
-        match STATE.with(|state| state.progress) {
-            progress @ (Progress::Done | Progress::AtBarrier) => return progress,
+        match STATE.with(|state| state.progress.clone()) {
+            progress @ (Progress::Done | Progress::AtBarrier | Progress::AwaitsTurn(_)) => return progress,
             _ if deadline.has_passed() && output::IS_AWAITING_READER.get() => return Progress::Printing,
             progress if deadline.has_passed() => return progress,
             Progress::Running if !IS_SIGNALLED.get() => signal_thread(),
@@ -122,7 +130,7 @@ fn handle(info: &siginfo_t) -> bool {
     if sender.is_some_and(|sender| sender != own_process()) && own_thread() == own_process() {
         flush_and_exit();
     }
-    let (Some(_), progress) = STATE.with(|state| (state.order, state.progress)) else {
+    let (Some(_), progress) = STATE.with(|state| (state.order, state.progress.clone())) else {
         return false;
     };
     // SAFETY: they are open.
@@ -130,7 +138,7 @@ fn handle(info: &siginfo_t) -> bool {
     let is_amid_call = || output::is_sending() || STREAM_LOCKS.load(Relaxed) > 0 || is_writing();
     if progress == Progress::Running
         && IS_PROGRAMS.get()
-        && (FIRST_SIGNALLED.get_or_init(Instant::now).elapsed() > FINISHING_TIME || !is_amid_call())
+        && (RUNS_UNTIL.get_or_init(|| Deadline::after(FINISHING_TIME)).has_passed() || !is_amid_call())
     {
         runtime::pause::forbidden(obey);
     }
@@ -182,6 +190,7 @@ pub fn obey() -> ! {
         let is_left = |descriptor| {
             descriptors::is_channel(descriptor) || is_at_barrier && descriptors::regular(descriptor).is_some()
         };
+        await_turn(flushing::inodes(|descriptor| !is_left(descriptor)));
         let flush = || flushing::flush(|descriptor| !is_left(descriptor));
         if can_call && unflushed().any(|stream| output::index_of_stream(stream).is_none()) {
             // The trap must see these writes, or older stores to a mapping would be written back over them.
@@ -191,8 +200,10 @@ pub fn obey() -> ! {
             runtime::privately(flush);
         }
     }
+    let has_regular_files =
+        || !flushing::inodes(|descriptor| descriptors::regular(descriptor).is_some()).is_empty();
     let progress = match order.stands_in_for {
-        _ if is_at_barrier => Progress::AtBarrier,
+        _ if is_at_barrier && (order.stands_in_for.is_some() || has_regular_files()) => Progress::AtBarrier,
         Some(absent) => (CONDUCT.get().expect("it is set first")(order, absent), Progress::Done).1,
         None => Progress::Done,
     };
@@ -200,6 +211,19 @@ pub fn obey() -> ! {
     Signals::ALL_BUT_TRAPS.without(JOB_ENDED).block_exactly();
     loop {
         Deadline::after(Duration::from_secs(1 << 20)).sleep();
+    }
+}
+
+fn await_turn(inodes: BTreeSet<u64>) {
+    let must_wait = |state: &mut State| {
+        let must_wait = state.order.is_some_and(|order| order.takes_turns);
+        if must_wait && state.progress == Progress::Halted {
+            state.progress = Progress::AwaitsTurn(inodes.clone());
+        }
+        must_wait
+    };
+    while !inodes.is_empty() && runtime::privately(|| STATE.with(must_wait)) {
+        Deadline::after(LONGEST_SLEEP).sleep();
     }
 }
 
@@ -216,7 +240,7 @@ fn flush_and_exit() -> ! {
     dispatch::stop_watching();
     dispatch::watch_thread();
     output::flush_without_main();
-    let (order, progress) = STATE.with(|state| (state.order, state.progress));
+    let (order, progress) = STATE.with(|state| (state.order, state.progress.clone()));
     if order.is_none_or(|order| order.flushes_files != Some(false)) {
         flushing::make_room_in_channels();
         // SAFETY: it takes no pointer.

@@ -3,7 +3,8 @@
 //! The thread that ends the program *conducts* it, while the job still runs:
 //!
 //! 1. It tells `main`'s process, which lets only the first such thread go on.
-//! 2. Each other thread [halts](halt) where it is, publishes what it has stored to mappings, and flushes.
+//! 2. All other threads [halt] where they are, publish what they have stored to mappings, and flush. Only those that have
+//!    something buffered for one file take turns, the latest thread first.
 //! 3. `main` does so last, since all output passes through it and all Fortran's units are its.
 //! 4. It flushes its own files, to which the others may have written until then. The mappings are written back, as of every saved write.
 //!    Threads that halted at a barrier flush their files only now.
@@ -29,10 +30,11 @@ use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::job::{Ending, OnFailure};
+use lockclock_sys::clock;
 use lockclock_sys::warden::FromWorker;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How long a process may leave a request unanswered. It has then been stopped, or its machine is lost.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
@@ -112,8 +114,12 @@ pub fn finish(manner: Manner) {
             // The others will flush once the job has ended.
             return;
         }
-        let order =
-            Order { flushes_files: Some(manner.flushes_files), publishes: false, stands_in_for: None };
+        let order = Order {
+            flushes_files: Some(manner.flushes_files),
+            publishes: false,
+            takes_turns: false,
+            stands_in_for: None,
+        };
         if !is_alone() && !claim() {
             halt::obey();
         } else if can_call {
@@ -131,7 +137,12 @@ fn claim() -> bool {
         let is_first = *CONDUCTOR.get_or_init(|| claimant) == claimant;
         if is_first && claimant != MAIN {
             WATCH.with(|_| ());
-            halt::tell(Order { flushes_files: None, publishes: false, stands_in_for: None });
+            halt::tell(Order {
+                flushes_files: None,
+                publishes: false,
+                takes_turns: false,
+                stands_in_for: None,
+            });
         }
         is_first
     };
@@ -158,10 +169,18 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
             // What the others flush comes after this thread's stores to the same bytes.
             halt::publish();
         }
-        let mut patience = HALT_PATIENCE;
-        for thread in remote::others().into_iter().rev().filter(|&thread| thread != absent) {
-            match see_through(thread, order, patience) {
-                Ok(Progress::Running) => patience = Duration::ZERO,
+        let mut threads = remote::others();
+        threads.remove(&absent);
+        let main = threads.take(&MAIN);
+        let mut outcomes = see_through(threads, Order { takes_turns: true, ..order }, HALT_PATIENCE);
+        while let Some(turn) = next_turn(&outcomes) {
+            outcomes.extend(see_through(turn, order, HALT_PATIENCE));
+        }
+        let is_any_stuck = outcomes.values().any(|it| *it == Ok(Progress::Running));
+        let patience = if is_any_stuck { Duration::ZERO } else { HALT_PATIENCE };
+        let mains = see_through(main.into_iter().collect(), order, patience);
+        for (thread, outcome) in outcomes.into_iter().rev().chain(mains) {
+            match outcome {
                 Ok(Progress::AtBarrier) => at_barriers.push(thread),
                 Ok(_) => {}
                 Err(how) => note_unflushed(thread, how),
@@ -176,32 +195,59 @@ fn conduct(order: Order, absent: WorkerId, has_succeeded: bool) {
         flushing::purge(descriptors::is_channel);
     }
     mappings::transfers::before_exit();
-    for thread in at_barriers.into_iter().filter(|_| order.flushes_files == Some(true)) {
-        let deadline = Deadline::after(FLUSH_PATIENCE);
-        if remote::ask_until(thread, halt::flush_regular_files, (), deadline).is_none() {
-            note_unflushed(thread, "did not answer");
-        }
+    if order.flushes_files == Some(true) {
+        let flush = |thread| {
+            remote::ask_until(thread, halt::flush_regular_files, (), Deadline::after(FLUSH_PATIENCE))
+        };
+        at_barriers
+            .into_iter()
+            .filter(|&thread| flush(thread).is_none())
+            .for_each(|it| note_unflushed(it, "did not answer"));
     }
 }
 
-/// Has a thread carry out an order, and gives how far it came, or what befell it.
-fn see_through(thread: WorkerId, order: Order, halt_patience: Duration) -> Result<Progress, &'static str> {
-    let mut since = Instant::now();
-    loop {
-        let deadline = Deadline::after(ANSWER_PATIENCE);
-        match remote::ask_until(thread, halt::attend, order, deadline) {
-            Some(Progress::Printing) => since = Instant::now(),
-            Some(Progress::Running) if since.elapsed() < halt_patience => {}
-            Some(Progress::Halted) if since.elapsed() < FLUSH_PATIENCE => {}
-            Some(progress) => return Ok(progress),
-            None if deadline.has_passed() => return Err("did not answer"),
-            // If its death ends the job, this is never answered.
-            None => match runtime::call(Call::Ask(Question::Join(thread))) {
-                Err(Refusal::OwnerDead) => return Err("died"),
-                _ => return Ok(Progress::Done),
-            },
+/// How far each of some threads has come, or what has befallen it.
+type Outcomes = BTreeMap<WorkerId, Result<Progress, &'static str>>;
+
+/// The threads that may flush now, since no later one waits to flush any of their files. `None` if none waits.
+fn next_turn(outcomes: &Outcomes) -> Option<BTreeSet<WorkerId>> {
+    let (mut turn, mut awaited) = (BTreeSet::new(), BTreeSet::new());
+    for (&thread, outcome) in outcomes.iter().rev() {
+        let Ok(Progress::AwaitsTurn(inodes)) = outcome else { continue };
+        let is_known = !inodes.contains(&flushing::ANY) && !awaited.contains(&flushing::ANY);
+        if awaited.is_empty() || is_known && awaited.is_disjoint(inodes) {
+            turn.insert(thread);
         }
+        awaited.extend(inodes);
     }
+    (!turn.is_empty()).then_some(turn)
+}
+
+/// Has threads carry out an order, all at once.
+fn see_through(threads: BTreeSet<WorkerId>, order: Order, halt_patience: Duration) -> Outcomes {
+    let mut outcomes = Outcomes::new();
+    let mut busy_since = BTreeMap::from_iter(threads.into_iter().map(|thread| (thread, clock::now())));
+    while !busy_since.is_empty() {
+        let deadline = Some(Deadline::after(ANSWER_PATIENCE));
+        let mut answers = remote::ask_all(busy_since.keys().copied(), halt::attend, order, deadline);
+        busy_since.retain(|&thread, since| {
+            let outcome = match answers.remove(&thread) {
+                Some(Some(Progress::Printing)) => return (*since = clock::now(), true).1,
+                Some(Some(Progress::Running)) if clock::now() < *since + halt_patience => return true,
+                Some(Some(Progress::Halted)) if clock::now() < *since + FLUSH_PATIENCE => return true,
+                Some(Some(progress)) => Ok(progress),
+                None => Err("did not answer"),
+                // If its death ends the job, this is never answered.
+                Some(None) => match runtime::call(Call::Ask(Question::Join(thread))) {
+                    Err(Refusal::OwnerDead) => Err("died"),
+                    _ => Ok(Progress::Done),
+                },
+            };
+            outcomes.insert(thread, outcome);
+            false
+        });
+    }
+    outcomes
 }
 
 /// For a signal's handler that ends the program while its thread waits at a barrier, which it cannot leave. It can make no
@@ -219,13 +265,13 @@ fn find_stand_in(order: Order, manner: Manner) {
             return conduct(order, me(), manner.status == Some(0));
         }
         remote::suppose_at(thread, job.node_in(job.slot_of_place(job.place_of(thread)), 0));
-        let since = Instant::now();
+        let halts_by = Deadline::after(HALT_PATIENCE);
         loop {
             let deadline = Deadline::after(std::mem::replace(&mut patience, ANSWER_PATIENCE));
             match remote::ask_until(thread, halt::attend, order, deadline) {
                 Some(Progress::Done) => return,
-                Some(Progress::Running) if since.elapsed() < HALT_PATIENCE => {}
-                Some(Progress::Halted | Progress::Printing) => {}
+                Some(Progress::Running) if !halts_by.has_passed() => {}
+                Some(Progress::Halted | Progress::Printing | Progress::AwaitsTurn(_)) => {}
                 Some(Progress::Running | Progress::AtBarrier) | None => break,
             }
         }

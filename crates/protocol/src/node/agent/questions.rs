@@ -7,7 +7,7 @@ use crate::barrier::{MeshEvent, Passage, Permission, Wishes};
 use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
-use crate::types::job::{Ending, Mode};
+use crate::types::job::{Death, Ending, Mode};
 use crate::wire::request::{Done, Pass};
 use crate::wire::{Arrival, ToCoordinator};
 use lockclock_memory::Stamp;
@@ -194,6 +194,11 @@ impl Agent {
 
     pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
         self.facts += 1;
+        match fact {
+            Fact::Spawned(worker, node, _) => _ = self.places.insert(worker, node),
+            Fact::Left(worker, _) | Fact::Died(Death { worker, .. }) => _ = self.places.remove(&worker),
+            _ => {}
+        }
         match fact {
             Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),
             Fact::Spawned(..) => {}

@@ -117,6 +117,12 @@ impl Agent {
                 let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
             }
+            Request::Ask { question: Question::Locate(other), oldest }
+                if self.places.contains_key(&other) =>
+            {
+                client.oldest = oldest;
+                self.resume(worker, Ok(Answer::Node(self.places[&other])), None, cx)
+            }
             Request::Ask { question, oldest } => {
                 if let Question::Join(_) = question {
                     self.ordering.note_join(worker);
