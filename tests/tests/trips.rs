@@ -31,7 +31,6 @@ fn threads_that_compute_for_long_between_calls_of_rand_take_no_turns() {
 }
 
 #[test]
-#[test]
 fn starting_and_ending_take_fewer_trips_than_there_are_threads() {
     const THREADS: u32 = 64;
     for arguments in [&[][..], &["exits"]] {
@@ -47,4 +46,33 @@ fn starting_and_ending_take_fewer_trips_than_there_are_threads() {
         (0..THREADS).for_each(|thread| assert_eq!(read(&format!("part{thread}")), thread.to_string()));
         assert_eq!(read("common"), "321");
     }
+}
+
+/// A round in which the predictor has guessed the allocation from the earlier ones is rare, and proves nothing. Load can stretch any.
+#[test]
+fn the_first_use_of_an_allocation_takes_a_few_trips() {
+    let targets = [("first_touch", 7), ("first_read", 9), ("first_slab", 9), ("mains_fill", 4)];
+    let counts = Constructs::new("first_use.c", &[]).count(16, 1, &targets.map(|(construct, _)| construct));
+    for (construct, target) in targets {
+        let within = counts.hops[construct].iter().filter(|&&hops| hops <= 2 * target).count();
+        assert!(within >= 3, "{construct} may take {target} trips: {:?}", counts.hops);
+    }
+}
+
+#[test]
+fn rows_that_lie_among_each_other_go_to_one_node_only() {
+    const FILLED_BYTES: u64 = 8 * 16 * 640 * 400;
+    let counts = Constructs::new("first_use.c", &[]).count(16, 1, &["interleaved"]);
+    let published = counts.report["counters"]["published_bytes"].as_u64().unwrap();
+    assert!((FILLED_BYTES / 2..4 * FILLED_BYTES).contains(&published), "{published}");
+}
+
+#[test]
+fn a_field_that_main_has_cleared_once_does_not_go_to_main_at_every_step() {
+    let program = Constructs::new("cleared_field.c", &[]);
+    let published =
+        |story| program.count(4, 2, &[story]).report["counters"]["published_bytes"].as_u64().unwrap();
+    const FIELD_BYTES: u64 = 850 * 325 * 8;
+    let (by_team, by_main) = (published("team"), published("main"));
+    assert!(by_main < by_team + 8 * FIELD_BYTES, "{by_main} bytes against {by_team}");
 }

@@ -230,6 +230,14 @@ pub enum Bug {
     SharersWritesStampedLate,
     /// An owner does not list a reader that it has sent to another reader.
     RelayedReaderUnlisted,
+    /// An owner lends the zeroes that a page began with, though its stores have been published.
+    PublishedPageLentBlank,
+    /// Or though another writer's diffs have come.
+    SharedPageLentBlank,
+    /// A worker stores to a stale copy that it has given up.
+    RevokedPageWritten,
+    /// A stale loan that a worker begins to store to is taken for a blank page.
+    KeptLoanCleared,
     /// A reader keeps a page from another reader, though the owner's notice came first.
     OvertakenLoanKept,
     /// With `--run-ahead`, a publication writes back only the releases that are known to be saved.

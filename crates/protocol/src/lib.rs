@@ -29,5 +29,5 @@ pub use types::ids::{
     WorkerId,
 };
 pub use types::limits::Limits;
-pub use types::{call, job, race, racks};
+pub use types::{call, heap, job, race, racks};
 pub use wire::request;

@@ -3,6 +3,7 @@
 //! Linux puts an executable near 0 or 85 TB, and libraries near 128 TB, or near 21 or 43 TB if the stack has no limit.
 
 use lockclock_protocol::STACK_AREAS;
+pub use lockclock_protocol::heap::{CLASSES, VAST};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use std::ops::Range;
 
@@ -11,10 +12,6 @@ const TB: usize = 1 << 40;
 
 /// The runtime's own shared records.
 pub const COMMONS: Range<usize> = 87 * TB..88 * TB;
-/// Heap blocks, in one area for each size class, so that an address tells the size of its block.
-pub const CLASSES: Range<usize> = 88 * TB..115 * TB;
-/// The most that the blocks of one of `malloc`'s classes can come to.
-pub const CLASS_BYTES: usize = 256 * GB;
 /// Files that are mapped as copies in shared memory.
 pub const WINDOWS: Range<usize> = 115 * TB..118 * TB;
 /// Files that the kernel maps in each worker that reads them.
@@ -29,8 +26,6 @@ pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
 pub const SCRIPT: Range<usize> = TB..TB + 4 * GB;
 /// The stacks of threads that are too large for an arena.
 pub const LARGE_STACKS: Range<usize> = stack_area(0);
-/// Heap blocks too large for any class. The lower half is `malloc`'s, and the upper is for mappings.
-pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
 /// Each worker has an *arena*, for its stack and for libc's allocations. No other living worker maps anything there,
 /// so a pointer that should not have left the worker faults, and can be explained.

@@ -2,7 +2,6 @@
 
 mod books;
 mod cache;
-mod class;
 mod depot;
 mod handed;
 mod labels;
@@ -25,6 +24,7 @@ use class::Class;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::heap as class;
 use std::ops::Range;
 
 /// What `malloc` promises.

@@ -63,12 +63,18 @@ limits! {
     checkpoint_blocks: usize = 16, 2;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
+    /// The most of which it asks whether they are blank.
+    probed_pages: u64 = 4096, 70;
+    /// The most that are fetched on the strength of where in its allocation a worker is. Beyond so many, a run counts as long.
+    streamed_pages: u64 = 2048, 2;
+    /// A node that comes to write more pages of another's block is sent their diffs only once it has fetched them again.
+    edge_pages: usize = 8, 1;
     /// After so many faults for scattered loads, with no publication between, each brings its whole block.
     lone_loads: u64 = 256, 2;
     /// A page goes into the image if a section wants it, or its neighbour, within so many bypasses of the last time.
     recent_bypasses: usize = 64, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
-    relayed_pages: usize = 8, 1;
+    relayed_pages: usize = 16, 1;
     /// The most changes, or publications, that pass before faults must prove again that a shared page is used.
     trusted_changes: u16 = 4096, 2;
     /// The bytes that may come for a page that is under such a test. A step may change it in several loops.

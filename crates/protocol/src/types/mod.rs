@@ -4,6 +4,7 @@ pub mod bias;
 pub mod byte_set;
 pub mod call;
 pub mod crews;
+pub mod heap;
 pub(crate) mod ids;
 pub mod job;
 pub mod labels;

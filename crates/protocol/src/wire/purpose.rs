@@ -35,7 +35,10 @@ impl Message {
             | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
             Self::LockHome(_, ToLockHome::Read { .. })
             | Self::LockUser(_, ToLockUser::Bytes(_))
-            | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
+            | Self::PageHome(
+                _,
+                ToPageHome::Fetch { .. } | ToPageHome::Probe(_) | ToPageHome::Surrender(..),
+            )
             | Self::PageUser(
                 _,
                 ToPageUser::Fetched(_)

@@ -11,6 +11,7 @@ mod detours;
 mod discards;
 mod disks;
 mod failures;
+mod first_use;
 mod found;
 mod golden;
 mod halos;

@@ -20,6 +20,7 @@ use crate::debts::*;
 use crate::discards::*;
 use crate::disks::*;
 use crate::failures::*;
+use crate::first_use::*;
 use crate::handovers::*;
 use crate::held_back::*;
 use crate::large::*;
@@ -129,6 +130,10 @@ catches! {
     split_region: DoublePassCountedTwice by a_checkpoint_does_not_split_two_meetings_that_are_passed_at_once,
     ignored_stranger: MeshIgnoresStrangers by a_stranger_fills_the_barrier_for_a_member_that_waits_on_its_mesh,
     lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
+    published_blank: PublishedPageLentBlank by a_page_that_is_opened_again_is_lent_with_what_has_been_published,
+    shared_blank: SharedPageLentBlank by a_page_that_is_being_filled_is_lent_with_what_another_writer_has_published,
+    cleared_loan: KeptLoanCleared by a_worker_stores_to_a_stale_loan_without_borrowing_it_again,
+    revoked_loan: RevokedPageWritten by but_not_once_it_has_synchronised,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
     endless_offers: DeclinedPageOfferedAgain by writers_that_have_evicted_a_page_do_not_keep_each_other_from_publishing,

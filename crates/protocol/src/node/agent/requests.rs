@@ -44,6 +44,9 @@ impl Agent {
         if !self.may_send(worker, &request, cx) {
             return self.expel(worker, cx);
         }
+        if !matches!(request, Request::Fetch { .. }) {
+            self.pages.begin_era();
+        }
         if request.is_answered() {
             self.pages.note_request(worker, self.locks.holds_any(worker), cx);
         }

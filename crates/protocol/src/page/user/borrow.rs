@@ -27,6 +27,8 @@ pub(super) struct Loans {
     overtaken_at: Stamp,
     /// Another sharer has failed to pass pages on.
     wants_direct: bool,
+    /// As for [`Borrowing`](crate::wire::Borrowing).
+    pub is_long: bool,
     /// Pages to pass on once they have come.
     relays: Vec<Loan>,
 }

@@ -40,7 +40,7 @@ impl PageUser {
             self.invalidate(block, pages);
             self.unpublished.remove(block, pages);
             let cached = self.block(block);
-            cached.resident &= !pages;
+            (cached.resident, cached.probed) = (cached.resident & !pages, cached.probed & !pages);
             cached.drop_frames(pages);
             cached.twins.remove(pages);
             cached.rivals.forget(pages);

@@ -127,7 +127,10 @@ impl PageUser {
                 Change::Admit(writer, pages) => {
                     let cached = self.block(block);
                     cached.ownership.private &= !pages;
-                    cached.ownership.sharers.admit(writer, pages & cached.states[Owned]);
+                    cached.ownership.sharers.admit(writer, pages & cached.states[Owned], &cx.job.limits);
+                    let shown = pages;
+                    planted::bug!(SharedPageLentBlank => let shown = PageSet::NONE);
+                    cached.unshown.remove(shown);
                     *claims.entry(writer).or_default() |= pages;
                 }
                 Change::Surrender(id, pages) => self.send_home(block, id, pages, cx),
@@ -154,13 +157,14 @@ impl PageUser {
             && !borrowing.is_direct
             && asked.len() >= cx.job.limits.relayed_pages
             && !self.in_flight.is_updating(block);
-        let relay = if may_relay { sharers.relay_for(reader, asked) } else { None };
+        let relay = if may_relay { sharers.relay_for(reader, asked, borrowing.is_long) } else { None };
         sharers.add(Sharer::reader(reader, given, borrowing.subscribed));
         planted::bug!(RelayedReaderUnlisted if relay.is_some() => sharers.retain_nodes(|node| node != reader));
         cached.ownership.private &= !given;
         if let Some(relay) = relay {
             return cx.tell_page_user(relay, block, ToPageUser::Relay { reader, pages: asked, time });
         }
+        cached.hide_unshown(block, given, self.era);
         cached.twins.make(block, given & written, &mut self.buffer, &mut *cx.image);
         self.accounts.expose(block, cached, given);
         self.send_lent(block, (reader, asked, time), given, cx);

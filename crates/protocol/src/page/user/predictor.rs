@@ -50,13 +50,29 @@ pub(super) struct Forecast {
     pub is_lone: bool,
     /// The rows are so narrow that their pages are mostly other workers'.
     pub is_narrow: bool,
+    /// The pages to bring only if they are blank.
+    pub probe: Option<Range<Page>>,
+    /// The fault is on such a page.
+    pub is_blank: bool,
+    /// The worker has gone so far that only the rate matters at which pages come.
+    pub is_long: bool,
 }
 
 impl Forecast {
     /// One that is sure of all that it grants.
     pub fn trusting(fetch: Vec<Range<Page>>, grant: Vec<Range<Page>>) -> Self {
         let trusted = Page(0)..Page::END;
-        Self { fetch, grant, trusted, expected: None, is_lone: false, is_narrow: false }
+        Self {
+            fetch,
+            grant,
+            trusted,
+            expected: None,
+            is_lone: false,
+            is_narrow: false,
+            probe: None,
+            is_blank: false,
+            is_long: false,
+        }
     }
 }
 
@@ -69,9 +85,9 @@ fn window(passed: u64, limits: &Limits) -> u64 {
 /// The part of a row that leads up to a fault.
 #[derive(Clone, Copy)]
 pub(super) struct Run {
-    page: Page,
-    length: u64,
-    is_forward: bool,
+    pub page: Page,
+    pub length: u64,
+    pub is_forward: bool,
     /// One if the worker has stepped over a page between it and the fault.
     gap: u64,
     is_sparing: bool,
@@ -93,7 +109,7 @@ impl Run {
     }
 
     /// So many pages from the fault onwards, and its gap.
-    fn pages(self, count: u64) -> Range<Page> {
+    pub fn pages(self, count: u64) -> Range<Page> {
         if self.is_forward {
             Page(self.page.0 - self.gap)..Page(self.page.0 + count).min(Page::END)
         } else {

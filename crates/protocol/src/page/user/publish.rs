@@ -51,6 +51,7 @@ enum Stage {
 impl PageUser {
     /// Begins a publication, which must find the writes of every worker of its team.
     pub fn begin_publication(&mut self, publisher: Publisher, within: &Within, cx: &Context) {
+        self.begin_era();
         let mut blocks = BTreeSet::from_iter(self.unpublished.blocks().chain(self.loose.keys().copied()));
         for &member in &publisher.team {
             blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
@@ -115,7 +116,7 @@ impl PageUser {
     /// A block that is not `compared` costs nothing, so the worker keeps its right to write there for longer.
     fn age_skipped(&mut self, publisher: &Publisher, compared: &BTreeSet<Block>, cx: &Context) {
         let account = self.accounts.of(publisher.worker);
-        (account.publications, account.lone_loads) = (account.publications + 1, 0);
+        (account.publications, account.lone_loads, account.lone_probes) = (account.publications + 1, 0, 0);
         if account.publications.is_multiple_of(cx.job.limits.skips_per_comparison.into()) {
             let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
             skipped.into_iter().for_each(|block| self.close_idle(publisher, block, cx));

@@ -1,7 +1,7 @@
 //! The other nodes that have some of a block's owned pages. The owner keeps the list, and each writer has a copy.
 
-use crate::NodeId;
 use crate::wire::Sharer;
+use crate::{Limits, NodeId};
 use lockclock_memory::PageSet;
 use smallvec::SmallVec;
 
@@ -65,10 +65,14 @@ impl Sharers {
         }
     }
 
-    /// Lets a node write these pages. It will probably write them again, so it is sent their diffs until it declines.
-    pub fn admit(&mut self, node: NodeId, writable: PageSet) {
+    /// Lets a node write these pages. It will probably write a few at its edge again, so it is sent their diffs until it declines.
+    /// Many are more often filled or cleared once.
+    pub fn admit(&mut self, node: NodeId, writable: PageSet, limits: &Limits) {
         let pages = self.lent_to(node) & writable;
-        self.add(Sharer { node, pages, subscribed: pages, writable });
+        let had = self.union(|sharer| if sharer.node == node { sharer.subscribed } else { PageSet::NONE });
+        let is_edge = (self.writable_by(node) | writable).len() <= limits.edge_pages;
+        let subscribed = if is_edge { pages } else { pages & had };
+        self.add(Sharer { node, pages, subscribed, writable });
     }
 
     /// Changes every entry, and drops those that are then empty.
@@ -120,13 +124,15 @@ impl Sharers {
         });
     }
 
-    /// The latest borrower of all these pages, which can pass them on. Each does so about once, so what all nodes read
-    /// flows down a chain, and leaves its owner once.
-    pub fn relay_for(&self, reader: NodeId, pages: PageSet) -> Option<NodeId> {
+    /// A borrower of all these pages, which can pass them on, so that what all nodes read leaves its owner once. Borrowers form a binary
+    /// tree, which is few hops deep. For a run that `is_long` they form a chain, in which each sends only what it receives.
+    pub fn relay_for(&self, reader: NodeId, pages: PageSet, is_long: bool) -> Option<NodeId> {
         // A node that asks again could be sent to one that is waiting for it.
         if !(self.lent_to(reader) & pages).is_empty() {
             return None;
         }
-        self.0.iter().rfind(|sharer| (pages & !sharer.pages).is_empty()).map(|sharer| sharer.node)
+        let mut holders = self.0.iter().filter(|sharer| (pages & !sharer.pages).is_empty());
+        let last = holders.clone().count().checked_sub(1)?;
+        holders.nth(if is_long { last } else { last / 2 }).map(|sharer| sharer.node)
     }
 }

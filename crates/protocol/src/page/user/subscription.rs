@@ -1,6 +1,6 @@
 //! Which of a block's pages are worth having again as soon as another node changes them.
 //!
-//! A node subscribes to a page that its workers write, or fault on after it has changed, as they do on a stencil's halo. Reads
+//! A node subscribes to the few pages at its edge that its workers write, and to one that they fault on after it has changed, as they do on a stencil's halo. Reads
 //! of a page that is mapped cannot be seen. So now and then the page is taken from the workers, though its bytes keep
 //! coming. A fault proves that it is still used, and the next such test comes later. The subscription ends once the bytes
 //! have cost as much as fetching the page again. No barrier is counted, since a program may pass any number between two reads.
@@ -30,6 +30,8 @@ pub(super) struct Subscription {
     #[getset(get_copy = "pub")]
     unproven: PageSet,
     wasted: usize,
+    /// The pages that have passed one. Any other is tested at its first change, however far its neighbours are trusted.
+    proven: PageSet,
     /// Changes that may still pass before the next test, and how many could after the last.
     credit: u16,
     trust: u16,
@@ -69,6 +71,7 @@ impl Subscription {
             self.trust = (self.trust.max(1) * BACKOFF).min(limits.trusted_changes);
             (self.credit, self.doubt) = (self.trust, 0);
         }
+        self.proven |= self.unproven & pages;
         self.unproven &= !pages;
         self.used |= pages;
         self.pages |= pages & self.wanted();
@@ -92,12 +95,14 @@ impl Subscription {
             self.end(self.unproven);
         }
         let wanted = pages & self.pages;
+        self.unproven |= wanted & !self.proven;
         match self.credit.checked_sub(1) {
             _ if wanted.is_empty() => {}
             Some(credit) => self.credit = credit,
             None => {
                 self.unproven |= wanted;
-                self.note_use(wanted & self.written, limits);
+                // The stores that made it subscribe may have been the only ones, as a `memset`'s are.
+                self.note_use(wanted & self.written & self.proven, limits);
                 self.written &= !wanted;
             }
         }
@@ -106,6 +111,7 @@ impl Subscription {
 
     pub fn end(&mut self, pages: PageSet) {
         (self.pages, self.unproven) = (self.pages & !pages, self.unproven & !pages);
+        self.proven &= !pages;
         if self.pages.is_empty() {
             (self.credit, self.trust) = (0, 0);
         }

@@ -107,7 +107,9 @@ impl PageUser {
         cached.admissions.resume(owner, resume.pages, &sharers);
         if resume.epoch == cx.view.epoch {
             cached.claims.end(resume.claimed);
-            cached.subscription.begin(resume.claimed & resume.pages & cached.states[Shared]);
+            if resume.pages.len() <= cx.job.limits.edge_pages {
+                cached.subscription.begin(resume.claimed & resume.pages & cached.states[Shared]);
+            }
             self.make_plain(block, resume.claimed & resume.pages, cx);
         }
         if let Some((id, offered)) = resume.offer {

@@ -1,11 +1,19 @@
-//! Size classes: steps of 16 bytes up to 128, then four steps to each doubling.
+//! Where a threads program's heap has its blocks, so that a node too can tell their bounds from an address.
+//!
+//! There are size classes: steps of 16 bytes up to 128, then four steps to each doubling.
 //!
 //! Mappings have a second set of classes. A program may map a range again that it has unmapped, and must not find a block of
 //! `malloc` there.
 
-use crate::base::layout::{CLASS_BYTES, CLASSES};
 use lockclock_memory::PAGE_SIZE;
 use std::ops::Range;
+
+/// Heap blocks, in one area for each size class, so that an address tells the size of its block.
+pub const CLASSES: Range<usize> = 88 << 40..115 << 40;
+/// The most that the blocks of one of `malloc`'s classes can come to.
+pub const CLASS_BYTES: usize = 256 << 30;
+/// Heap blocks too large for any class. The lower half is `malloc`'s, and the upper is for mappings.
+pub const VAST: Range<usize> = 2 << 40..18 << 40;
 
 const GRAIN: usize = 16;
 const LINEAR: usize = 8;
@@ -15,6 +23,7 @@ pub const LARGEST: usize = 256 << 20;
 const SIZES: usize = sizes_up_to(LARGEST);
 /// The classes that are repeated for mappings, after all the others.
 const REPEATED: Range<usize> = sizes_up_to(PAGE_SIZE)..SIZES;
+/// How many classes there are.
 pub const COUNT: usize = SIZES + REPEATED.end - REPEATED.start;
 /// Where their areas begin. Each is so many times smaller than one of `malloc`'s.
 const MAPPINGS_START: usize = CLASSES.start + SIZES * CLASS_BYTES;
@@ -24,6 +33,11 @@ const _: () = assert!(Class(COUNT).start() == CLASSES.end && Class(SIZES - 1).si
 
 const fn sizes_up_to(power_of_two: usize) -> usize {
     LINEAR + STEPS * (power_of_two / (LINEAR * GRAIN)).ilog2() as usize
+}
+
+/// The block of some class that holds `address`.
+pub(crate) fn block_around(address: usize) -> Option<Range<usize>> {
+    Class::at(address).map(|class| class.block_around(address)..class.block_around(address) + class.size())
 }
 
 /// Blocks of one size. They lie end to end from the start of the class's area.
@@ -51,6 +65,7 @@ impl Class {
         all.filter(|class| class.size().is_multiple_of(PAGE_SIZE)).take(MAPPINGS_SHARE)
     }
 
+    /// Whether it is of the second set.
     pub const fn is_for_mappings(self) -> bool {
         self.0 >= SIZES
     }
@@ -63,6 +78,7 @@ impl Class {
         })
     }
 
+    /// The bytes of each block.
     pub const fn size(self) -> usize {
         let index = if self.is_for_mappings() { self.0 - SIZES + REPEATED.start } else { self.0 };
         match index.checked_sub(LINEAR) {
