@@ -12,7 +12,7 @@ A construct's sequential round trips were found as the slope of its time between
 
 A message is one deeper than its cause, and a worker as deep as its deepest reply. Nothing is sent until a worker calls `lockclock_hops`, and a node that hears a depth passes it on, so it needs no option.
 
-The first version took only the last input to come as the cause. Some rounds then counted 0, since an acknowledgement from an earlier measurement had released an arrival. Arrivals and timers now follow from the node's deepest worker.
+The first version took only the last input to come as the cause. Some rounds then counted 0, since an acknowledgement from an earlier measurement had released an arrival. Arrivals and timers now follow from the node's deepest worker. Under load 64 nodes still counted 0, since a barrier's last signal could be older than the measurement. Such a passing now follows from the deepest signal.
 
 ## Against the slopes
 

@@ -73,6 +73,20 @@ impl Constructs {
         Counts { hops, report }
     }
 
+    /// Asserts that each construct takes at most two trips more on 64 nodes than on 16.
+    #[track_caller]
+    pub fn scale_to_64(&self, constructs: &[&str]) {
+        let [few, many] = [16, 64].map(|nodes| self.count(nodes, 1, constructs));
+        for &construct in constructs {
+            assert!(
+                many.least(construct) <= few.most(construct) + GROWTH,
+                "the hops of {construct} were {:?} on 16 nodes and {:?} on 64",
+                few.hops[construct],
+                many.hops[construct]
+            );
+        }
+    }
+
     /// Asserts that each construct takes at most so many trips on 16 nodes, and at most two more than on 4.
     #[track_caller]
     pub fn take_at_most(&self, targets: &[(&str, u32)]) {

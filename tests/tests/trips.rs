@@ -23,6 +23,15 @@ fn a_chunk_takes_one_trip_and_fresh_memory_none() {
     ]);
 }
 
+#[test]
+fn chunks_and_fresh_memory_take_no_turns_on_64_nodes() {
+    Constructs::new("dealing.c", &[]).scale_to_64(&[
+        "two_chunks_each",
+        "first_malloc",
+        "first_malloc_and_store",
+    ]);
+}
+
 /// Each of the 120 draws of a round took the generator's lock, and a trip or more in which no other thread could draw.
 #[test]
 fn threads_that_compute_for_long_between_calls_of_rand_take_no_turns() {

@@ -1,22 +1,22 @@
-// Planted: all threads have the same work, but the third has a core that another process keeps busy, and the lowest priority there.
+// Planted: the third thread has a core that other processes keep busy. Each step lasts until it has waited long for that.
 #define _GNU_SOURCE
 #include <omp.h>
 #include <sched.h>
 #include <signal.h>
 #include <spawn.h>
-#include <sys/resource.h>
+#include <stdio.h>
 #include <sys/wait.h>
-#include <time.h>
 #include <unistd.h>
 
-enum { STEPS = 5, WORK_NS = 8000000 };
+enum { STEPS = 5, RIVALS = 6, QUEUED_NS = 600000000 };
 
-static __thread pid_t rival;
+static __thread pid_t rivals[RIVALS];
 
-static long used(void) {
-    struct timespec time;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * 1000000000 + time.tv_nsec;
+static long queued(void) {
+    long ran, waited;
+    FILE *file = fopen("/proc/thread-self/schedstat", "r");
+    if (!file || fscanf(file, "%ld %ld", &ran, &waited) != 2 || fclose(file)) _exit(1);
+    return waited;
 }
 
 static void share_a_core(void) {
@@ -24,18 +24,19 @@ static void share_a_core(void) {
     CPU_ZERO(&core);
     CPU_SET(sched_getcpu(), &core);
     char *words[] = {"sh", "-c", "while :; do :; done", NULL};
-    if (sched_setaffinity(0, sizeof core, &core) || posix_spawnp(&rival, "sh", NULL, NULL, words, environ)) _exit(1);
-    if (setpriority(PRIO_PROCESS, 0, 19)) _exit(1);
+    if (sched_setaffinity(0, sizeof core, &core)) _exit(1);
+    for (int i = 0; i < RIVALS; i++)
+        if (posix_spawnp(&rivals[i], "sh", NULL, NULL, words, environ)) _exit(1);
 }
 
 int main(void) {
     for (int step = 0; step < STEPS; step++) {
 #pragma omp parallel  // planted
-        {
-            if (step == 0 && omp_get_thread_num() == 2) share_a_core();
-            for (long end = used() + WORK_NS; used() < end;)
-                for (int i = 0; i < 100000; i++) __asm__ volatile("");
-            if (step == STEPS - 1 && rival) kill(rival, SIGKILL), waitpid(rival, NULL, 0);
+        if (omp_get_thread_num() == 2) {
+            if (step == 0) share_a_core();
+            for (long end = queued() + QUEUED_NS; queued() < end;)
+                for (int i = 0; i < 1000000; i++) __asm__ volatile("");
+            for (int i = 0; step == STEPS - 1 && i < RIVALS; i++) kill(rivals[i], SIGKILL), waitpid(rivals[i], NULL, 0);
         }
     }
 }

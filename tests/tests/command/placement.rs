@@ -34,16 +34,17 @@ fn main_is_counted_only_on_request() {
 #[test]
 fn machines_that_differ_each_get_workers_for_their_own_cores() {
     let jobs = |job: &str| {
+        let sandbox = furnished();
+        let name = sandbox.job_name();
         let script = format!(
             "ip address add 192.0.2.1/24 dev lo
             cores() {{ python3 -c \"import os; print(*sorted(os.sched_getaffinity(0))[-$1:], sep=',')\"; }}
-            run='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --host-index'
+            run='./lockclock run --name {name} --hosts 192.0.2.1,192.0.2.2 --key-file key --host-index'
             unset OMP_NUM_THREADS
             WORD=first taskset -c $(cores 1) $run 0 {job} &
             WORD=second taskset -c $(cores 2) $run 1 {job}
             wait $!"
         );
-        let sandbox = furnished();
         sandbox.compile("tests/programs/openmp/places.c", &["-fopenmp"]);
         let mut lines = Vec::from_iter(isolated(&sandbox, &script).success().lines().map(String::from));
         lines.sort();

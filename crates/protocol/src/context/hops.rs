@@ -54,10 +54,19 @@ impl Hops {
         self.cause = self.workers.remove(&worker).unwrap_or_default();
     }
 
+    /// The last arrival to be heard of may have set out before this measurement began.
+    fn cause_at_barrier(&self) -> Depth {
+        if self.cause.measurement < self.deepest_arrival.measurement {
+            self.deepest_arrival
+        } else {
+            self.cause
+        }
+    }
+
     /// What must go ahead of a message that is about to be sent.
     pub fn announcement(&self, message: &Message) -> Option<Message> {
         let Depth { measurement, hops } = if matches!(message, Message::Mesh(..)) {
-            self.cause.max(self.deepest_worker)
+            self.cause_at_barrier().max(self.deepest_worker)
         } else {
             self.cause
         };
@@ -67,11 +76,13 @@ impl Hops {
     /// To be told of all that the node emits. Gives the hops to the job's end, if this is that and the measurer is here.
     pub fn note(&mut self, event: &Event) -> Option<u32> {
         let (worker, depth) = match event {
-            _ if self.cause.measurement == 0 => return None,
-            Event::Reply { worker, reply: Reply::Done(Done { outcome: Ok(Answer::Passed { .. }), .. }) }
-                if self.measurer == Some(*worker) =>
-            {
-                (worker, self.cause.max(self.deepest_arrival))
+            _ if self.cause.max(self.deepest_arrival).measurement == 0 => return None,
+            Event::Reply { worker, reply: Reply::Done(Done { outcome: Ok(Answer::Passed { .. }), .. }) } => {
+                let is_measurer = self.measurer == Some(*worker);
+                (
+                    worker,
+                    if is_measurer { self.cause.max(self.deepest_arrival) } else { self.cause_at_barrier() },
+                )
             }
             Event::Reply { worker, .. } | Event::Start { worker, .. } => (worker, self.cause),
             Event::Ended(_) => return self.measurer.map(|_| self.cause.hops),
