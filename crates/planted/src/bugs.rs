@@ -98,6 +98,34 @@ pub enum Bug {
     DebtsDieWithTheirNode,
     /// It leaves out those whose tokens were at home.
     ReturnedDebtForgotten,
+    /// A page is bound without a notice to the nodes that have it.
+    OlderCopiesMissBinding,
+    /// It is served with its binding while those notices are on their way.
+    BindingServedEarly,
+    /// A bound page stays ready after its lock's token has left.
+    PageOutstaysItsToken,
+    /// It stays so for the lock's last holder, whatever that learns later.
+    UnlockedPageKeptForGood,
+    /// A release counts as bound if its lock has any span on the page.
+    BytesBesideASpanTakenForBound,
+    /// A lock's release leaves out the bytes on its pages that only a nested release has carried.
+    NestedBytesNotRepeated,
+    /// A node keeps its copy of a page that has been unbound.
+    UnboundCopyKept,
+    /// A breach writes back only what has reached the lock's home.
+    BreachMissesUnsavedReleases,
+    /// It writes back only the bound locks, though a nested release has carried some of their bytes.
+    BreachMissesNestedBytes,
+    /// It writes back only the locks that the living name.
+    BreachOmitsTheDead,
+    /// It does not wait for the job to settle.
+    BreachOutrunsRecovery,
+    /// A node relies on bindings that have been lost with their home.
+    LostBindingsTrusted,
+    /// Recovery does not write back the locks that had those.
+    LostBindingsLeftUnwritten,
+    /// Their pages' new home serves before it has.
+    MovedShardServesAtOnce,
     /// A grant leaves out the oldest release that the acquirer lacks.
     GrantOneClockShort,
     /// A node serves its workers whether or not it holds its lease.

@@ -36,6 +36,8 @@ tally! {
     sections,
     /// Releases that owed a write-back.
     loose_releases,
+    /// Bound pages that were needed without their locks.
+    breaches,
     /// Tries that failed.
     tries_failed,
     /// Condition waits that returned.

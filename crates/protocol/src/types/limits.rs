@@ -49,6 +49,19 @@ limits! {
     /// Bytes that a lock's home writes back before it awaits their acknowledgements.
     write_back_window_bytes: usize = 4 << 20, 64;
 
+    // Bindings.
+
+    /// The most runs of bytes that a node proposes to bind when it pays one lock's debt.
+    proposals_per_debt: usize = 64, 3;
+    /// A node that has paid so many debts proposes to bind stray pages as its sections fetch them.
+    debts_before_first_use: u64 = 16, 1;
+    /// The most spans that are bound on one page.
+    spans_per_page: usize = 128, 6;
+    /// A binding and a breach each cost about as much as the write-backs of so many releases.
+    releases_to_pay: u64 = 4, 1;
+    /// Each breach that comes sooner has so many times as many proposals refused as the last.
+    refusals_per_breach: u32 = 4, 1;
+
     // Pages.
 
     /// Stamps that a page may tell apart before those below the low watermark are merged.

@@ -1,9 +1,11 @@
 //! What every other module speaks of: ids, the job and its limits, the view, and the calls that a program makes.
 
 pub mod bias;
+pub mod binding;
 pub mod byte_set;
 pub mod call;
 pub mod crews;
+pub(crate) mod habit;
 pub mod heap;
 pub(crate) mod ids;
 pub mod job;

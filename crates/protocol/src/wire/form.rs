@@ -102,6 +102,10 @@ impl ToPageHome {
         match self {
             Self::Publish(_, changes, _) | Self::WriteBack(changes) => is_of(block, changes),
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
+            Self::Propose(proposals) => {
+                proposals.iter().all(|it| it.page.block() == block && it.span.is_sound())
+            }
+            Self::FirstUse(proposal) => proposal.page.block() == block && proposal.span.is_sound(),
             _ => true,
         }
     }
@@ -119,7 +123,9 @@ impl ToPageUser {
             }
             Self::Sharing(ToSharer::Resume(resume)) => resume.time.is_well_formed(),
             Self::Claimed(claimed) => claimed.time.is_well_formed(),
-            Self::Fetched(Fetched { changes, .. }) => is_of(block, changes),
+            Self::Fetched(Fetched { changes, bindings, .. }) => {
+                is_of(block, changes) && bindings.iter().all(|binding| binding.span.is_sound())
+            }
             Self::Lost { page, .. } => page.block() == block,
             _ => true,
         }

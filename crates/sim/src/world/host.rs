@@ -198,6 +198,7 @@ impl World {
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
         self.tally.recalls += counters.pages_surrendered;
         self.tally.loose_releases += counters.loose_releases;
+        self.tally.breaches += counters.breaches;
         self.tally.pages_moved += counters.pages_moved;
         self.tally.pages_stored += counters.pages_stored;
         self.tally.mesh_meetings += counters.mesh_meetings;

@@ -1,10 +1,11 @@
 //! Paying the [debts](crate::context::Debts) for which tokens wait at the gate.
 
 use super::LockUser;
-use super::write_back::ask_homes;
 use crate::context::Context;
+use crate::wire::ToPageHome;
 use crate::{LockId, WorkerId};
-use lockclock_memory::Clock;
+use lockclock_memory::{Changes, Clock};
+use smallvec::SmallVec;
 
 impl LockUser {
     /// Asks for the payments that are due, and gives the tokens that may now leave, which must be [advanced](Self::advance).
@@ -16,8 +17,32 @@ impl LockUser {
         let due =
             Vec::from_iter(cx.debts.take_due().into_iter().map(|lock| (lock, self.submit_all(lock, cx))));
         cx.counters.debts_paid += due.len() as u64;
-        ask_homes(WorkerId::PAYER, due, cx);
+        let mut proposals = Vec::from_iter(due.iter().flat_map(|&(lock, _)| cx.debts.take_proposals(lock)));
+        proposals.sort_unstable();
+        for in_block in proposals.chunk_by(|one, next| one.page.block() == next.page.block()) {
+            cx.tell_page_home(in_block[0].page.block(), ToPageHome::Propose(in_block.to_vec()));
+        }
+        cx.ask_for_write_backs(WorkerId::PAYER, due);
         opened
+    }
+
+    /// A worker's only lock, with its clock, if the debts of such sections have to be paid and nobody waits for this one.
+    pub fn passing_lock(&self, worker: WorkerId, cx: &Context) -> Option<(LockId, Clock)> {
+        let [held] = &self.sections.get(&worker)?.held[..] else { return None };
+        let token = &self.tokens[&held.lock];
+        let is_passing = token.is_unwanted() && !token.stays() && token.large.is_empty();
+        let has_paid = cx.counters.debts_paid >= cx.job.limits.debts_before_first_use;
+        (is_passing && has_paid).then(|| (held.lock, token.releases.clock()))
+    }
+
+    /// The locks that a worker holds, each with its clock.
+    pub fn clocks_of(&self, worker: WorkerId) -> SmallVec<[(LockId, Clock); 2]> {
+        self.held_by(worker).map(|lock| (lock, self.tokens[&lock].releases.clock())).collect()
+    }
+
+    /// The bytes that a worker has saved through other locks while it has held this one.
+    pub fn saved_within(&self, worker: WorkerId, lock: LockId) -> Option<&Changes> {
+        self.sections.get(&worker)?.held.iter().find(|held| held.lock == lock)?.owed.as_deref()
     }
 
     /// Sees that all of a lock's releases which this node knows get to their home, and gives the last clock.

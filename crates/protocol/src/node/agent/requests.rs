@@ -57,7 +57,7 @@ impl Agent {
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.of(worker);
         match request {
-            Request::Fetch { address, access, .. } => {
+            Request::Fetch { address, access, takes_window } => {
                 cx.counters.faults += 1;
                 let need = if self.locks.holds_any(worker) {
                     Need::InSection(access)
@@ -68,7 +68,9 @@ impl Agent {
                     .ordering
                     .exclusive_around(worker, address.page())
                     .filter(|_| access == Access::Write);
-                client.task = Task::Fault(Fault { address, need, sifts_after: None, exclusive });
+                let under = self.locks.passing_lock(worker, cx);
+                client.task =
+                    Task::Fault(Fault { address, need, sifts_after: None, exclusive, takes_window, under });
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Sift(page, after) => {
@@ -78,6 +80,8 @@ impl Agent {
                     need,
                     sifts_after: Some(after),
                     exclusive: None,
+                    takes_window: false,
+                    under: None,
                 });
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },

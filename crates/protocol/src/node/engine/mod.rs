@@ -407,6 +407,7 @@ impl Engine {
                 home.begin_round();
             }
             FromCoordinator::Settled => {
+                cx.settled = cx.view.epoch;
                 home.handle_settled(cx);
                 cx.unreported_fills.take().into_iter().flatten().for_each(|shard| cx.report_filled(shard));
                 agent.locks.handle_settled();

@@ -5,7 +5,7 @@ use super::block::{CachedBlock, Gap};
 use crate::LockId;
 use crate::context::Context;
 use crate::wire::ToPageHome;
-use lockclock_memory::{Block, Clock};
+use lockclock_memory::{Block, Clock, PageSet};
 use std::collections::BTreeMap;
 
 /// One part in this many of `--cache` is for entries.
@@ -42,7 +42,8 @@ impl PageUser {
             cached.gaps.retain(|gap| gap.through > written_back(gap.lock) || !gap.reading.is_empty());
             cached.is_bare()
         });
-        for (block, cached) in bare {
+        for (block, mut cached) in bare {
+            self.bindings.forget(block, &mut cached.bound, PageSet::ALL);
             cx.counters.blocks_forgotten += 1;
             if cached.listed {
                 cx.tell_page_home(block, ToPageHome::Forgotten);

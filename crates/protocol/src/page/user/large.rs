@@ -80,6 +80,7 @@ impl PageUser {
             if ready != pages {
                 cached.add_waiter(worker);
                 self.in_flight.watch(worker);
+                self.breach(block, pages & !ready, cx);
                 self.request(block, pages & !ready, PageSet::NONE, true, cx);
             }
             self.break_habit(block, ready);

@@ -1,0 +1,15 @@
+//! What a node's sections usually do.
+
+/// Whether something was true each of the last sixteen times.
+#[derive(Default)]
+pub(crate) struct Habit(u16);
+
+impl Habit {
+    pub fn note(&mut self, was_true: bool) {
+        self.0 = self.0 << 1 | u16::from(was_true);
+    }
+
+    pub fn is_usual(&self) -> bool {
+        self.0.count_ones() > u16::BITS / 2
+    }
+}
