@@ -57,7 +57,14 @@ const MESSAGES: &[(Bug, &str)] = &[
 const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSectionUnpublished];
 
 /// Bugs in what a mutex passes on under `release`.
-const NEED_LEDGERS: &[Bug] = &[Bug::TokenForgetsItsDebt, Bug::TokenSkipsTheGate];
+const NEED_LEDGERS: &[Bug] = &[
+    Bug::BreachMissesUnsavedReleases,
+    Bug::PageOutstaysItsToken,
+    Bug::TokenForgetsItsDebt,
+    Bug::TokenSkipsTheGate,
+    Bug::UnboundCopyKept,
+    Bug::UnlockedPageKeptForGood,
+];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
 const LEFT_TO_STORIES: &[Bug] = &[
@@ -66,8 +73,13 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::BiasedUnlockPassesNothingOn,
+    Bug::BindingServedEarly,
+    Bug::BreachMissesNestedBytes,
+    Bug::BreachOmitsTheDead,
+    Bug::BreachOutrunsRecovery,
     Bug::BrokenLinkNotWatched,
     Bug::BuriedStoreUnseen,
+    Bug::BytesBesideASpanTakenForBound,
     Bug::CollapsedStampsTakenForProof,
     Bug::CopiedFolderTrusted,
     Bug::CopiesShareRack,
@@ -113,11 +125,16 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::LeavesBeforeItsSignals,
     Bug::LengthUnchecked,
     Bug::LentWithoutLostDiff,
+    Bug::LostBindingsLeftUnwritten,
+    Bug::LostBindingsTrusted,
     Bug::MeshForgetsOtherBorrowers,
     Bug::MeshIgnoresOutsiders,
     Bug::MonitorsBlamed,
+    Bug::MovedShardServesAtOnce,
+    Bug::NestedBytesNotRepeated,
     Bug::NobodyStandsIn,
     Bug::NotesTakeShortCuts,
+    Bug::OlderCopiesMissBinding,
     Bug::OneMonitorExpiresLease,
     Bug::OnlyLastBytesJudged,
     Bug::OverwriteUnstamped,

@@ -66,6 +66,13 @@ fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
 }
 
 #[test]
+fn records_are_right_without_their_locks_whatever_is_bound() {
+    let tally = run_all(150, Trial::Ledgers) + run_all_at(Scale::Shrunk, 150, Trial::Ledgers);
+    assert!(tally.finished > 200 && tally.breaches > 0 && tally.views > 0, "{tally:?}");
+    assert!((1..tally.sections * 3 / 4).contains(&tally.loose_releases), "{tally:?}");
+}
+
+#[test]
 fn teams_on_a_node_each_see_all_that_happened_before() {
     let jobs = run_each(Scale::Usual, 2700, Trial::Teams);
     let tally = sum(&jobs[..1000]);

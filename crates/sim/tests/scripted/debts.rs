@@ -91,6 +91,8 @@ fn gated() -> (Story, Scene) {
     let (mut story, it) = outlived();
     story.writes(12, it.guard, it.x, 7);
     story.cut(6, 4);
+    // Nor can it have the word bound.
+    story.cut(6, 3);
     story.writes(12, it.mutex, it.flag, 1);
     (story, it)
 }

@@ -1,6 +1,7 @@
 //! Worlds driven by hand: stories of failures, and golden traces of the common paths.
 
 mod ahead;
+mod bindings;
 mod budgets;
 mod conditions;
 mod crowd;

@@ -30,8 +30,14 @@ pub fn an_owner_s_admission_may_overtake_a_fetch_that_brings_only_what_a_frame_l
         });
         let changes = Changes::from_iter([(page, PageDiff::written(offset, &[7], Stamp(version << 20)))]);
         let (asked, version) = (asked.expect("the node has asked for the page"), Clock(version));
-        let fetched =
-            Fetched { asked, given: pages, version, invited: PageSet::NONE, changes: (&changes).into() };
+        let fetched = Fetched {
+            asked,
+            given: pages,
+            version,
+            invited: PageSet::NONE,
+            bindings: Vec::new(),
+            changes: (&changes).into(),
+        };
         tell(engine, home, ToPageUser::Fetched(fetched));
     };
 

@@ -13,6 +13,7 @@ macro_rules! catches {
 }
 
 use crate::ahead::*;
+use crate::bindings::*;
 use crate::conditions::*;
 use crate::cuts::*;
 use crate::data_races::*;
@@ -49,6 +50,17 @@ catches! {
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
     returned_debt: ReturnedDebtForgotten by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
     voided_gate: EpochOpensTheGate by so_does_one_that_a_new_epoch_voids_there saying "wrong byte",
+    older_copies_miss_binding: OlderCopiesMissBinding by a_new_binding_voids_older_copies saying "wrong byte",
+    binding_served_early: BindingServedEarly by and_is_not_relied_on_until_it_has saying "wrong byte",
+    nested_bytes_not_repeated: NestedBytesNotRepeated by a_lock_repeats_what_another_has_saved_on_its_page saying "wrong byte",
+    breach_misses_nested_bytes: BreachMissesNestedBytes by a_breach_finds_bytes_that_only_an_inner_lock_has_carried saying "wrong byte",
+    breach_outruns_recovery: BreachOutrunsRecovery by it_does_so_though_their_writer_has_died saying "wrong byte",
+    breach_omits_the_dead: BreachOmitsTheDead by a_breach_finds_what_only_a_dead_node_had_written saying "wrong byte",
+    lost_bindings_left_unwritten: LostBindingsLeftUnwritten by a_bound_word_outlives_its_page_s_home saying "wrong byte",
+    moved_shard_serves_at_once: MovedShardServesAtOnce by the_next_home_waits_for_its_write_back saying "wrong byte",
+    lost_bindings_trusted: LostBindingsTrusted by a_section_that_outlasts_that_home_is_loose saying "wrong byte",
+    page_outstays_its_token: PageOutstaysItsToken by a_bound_word_is_seen_without_its_lock_by_a_node_that_has_had_the_token saying "wrong byte",
+    beside_a_span: BytesBesideASpanTakenForBound by a_write_beside_a_lock_s_span_is_loose saying "taken for bound",
     outsiders_save: SavedBehindBarriers by a_barrier_of_some_shows_what_an_outsider_has_saved,
     last_copies: LastCopiesDropped by a_split_that_parts_both_copies_from_the_voters_is_waited_out,
     last_write: LastWriteInDoubt by nor_one_that_brings_back_what_the_job_had_written_before saying "a rival is missed",

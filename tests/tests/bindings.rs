@@ -1,0 +1,104 @@
+//! Records that move with their locks alone still have POSIX's answer when they are lent through something else.
+//!
+//! Only the default consistency promises that, so this suite has no repeat under `auto`.
+
+use lockclock_tests::{Sandbox, Signal, eventually, signal};
+use serde_json::Value;
+use std::fs;
+
+const SOURCE: &str = "tests/programs/threads/lent_records.c";
+/// Records that share pages, and records that do not.
+const STRIDES: [u32; 2] = [384, 8192];
+
+fn threads() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(SOURCE, &["-lm"]);
+    sandbox
+}
+
+fn ranks() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(SOURCE, &["-DRANKS", "-llockclock", "-lm"]);
+    sandbox
+}
+
+/// Runs a job that must be right, and gives its counters.
+#[track_caller]
+fn run(sandbox: &Sandbox, options: &str, way: &str, stride: u32) -> Value {
+    let common = "--nodes 3 --failure-timeout 1h --report report";
+    let job = sandbox.run(&format!("run {common} {options} -- ./lent_records {way} {stride}"));
+    assert!(
+        job.status.success() && job.stdout == "RIGHT\n" && !job.stderr.contains("data race"),
+        "{options} {way} {stride}: {job:?}"
+    );
+    serde_json::from_slice::<Value>(&fs::read(sandbox.path("report")).unwrap()).unwrap()["counters"].take()
+}
+
+fn lend_by_a_mutex(sandbox: &Sandbox, options: &str) {
+    for stride in STRIDES {
+        let counters = run(sandbox, options, "mutex", stride);
+        assert!(counters["breaches"].as_u64().unwrap() > 0, "nothing that was bound was lent: {counters}");
+    }
+    run(sandbox, options, "chain", 8192);
+}
+
+#[test]
+fn threads_lend_records_in_a_job_that_stops() {
+    lend_by_a_mutex(&threads(), "--on-failure stop");
+}
+
+#[test]
+fn threads_lend_records_in_a_job_that_goes_back() {
+    lend_by_a_mutex(&threads(), "--on-failure restart --checkpoint-every 300ms");
+}
+
+#[test]
+fn threads_lend_records_in_a_job_that_continues() {
+    lend_by_a_mutex(&threads(), "--on-failure continue");
+}
+
+#[test]
+fn ranks_lend_records() {
+    let sandbox = ranks();
+    for mode in ["--run-ahead", "--on-failure continue"] {
+        lend_by_a_mutex(&sandbox, &format!("--ranks 6 {mode}"));
+    }
+}
+
+#[test]
+fn records_are_lent_by_every_other_means() {
+    let sandbox = threads();
+    let ways = ["semaphore", "try", "rwlock", "condition", "atomic", "thread"];
+    for (way, stride) in ways.into_iter().zip(STRIDES.into_iter().cycle()) {
+        run(&sandbox, "--run-ahead", way, stride);
+    }
+}
+
+/// Kills a machine that has workers, tokens and bound pages, once all are under way.
+fn outlive_a_machine(sandbox: &Sandbox, options: &str, stride: u32) {
+    let (name, cue) = (sandbox.job_name(), format!("cue{stride}"));
+    let job = sandbox.start(&format!(
+        "run --nodes 4 --name {name} --failure-timeout 5s {options} -- ./lent_records mutex {stride} {cue}"
+    ));
+    job.eventually("the workers are under way", || job.stderr().contains("under way").then_some(()));
+    let pid = eventually("the node's process", || sandbox.status()?["nodes"][2]["pid"].as_u64());
+    signal(pid as u32, Signal::KILL);
+    fs::write(sandbox.path(&cue), "").unwrap();
+    let job = job.finish();
+    assert!(job.status.success() && job.stdout == "RIGHT\n" && !job.stderr.contains("data race"), "{job:?}");
+}
+
+#[test]
+fn ranks_lend_records_while_a_machine_dies() {
+    let sandbox = ranks();
+    STRIDES
+        .into_iter()
+        .for_each(|stride| outlive_a_machine(&sandbox, "--ranks 8 --on-failure continue", stride));
+}
+
+#[test]
+fn threads_lend_records_while_a_machine_dies() {
+    let sandbox = threads();
+    outlive_a_machine(&sandbox, "--on-failure continue", 8192);
+    outlive_a_machine(&sandbox, "--on-failure restart --checkpoint-every 300ms", 384);
+}
