@@ -147,9 +147,14 @@ pub fn a_lock_repeats_what_another_has_saved_on_its_page() {
 
 /// Worker 12 holds the word's lock, and has saved 7 there through the mutex. Worker 4 has heard of that by a third lock.
 fn saved_through_the_mutex() -> (Story, Scene) {
-    let (mut story, it) = bound();
-    let (relay, more) = (story.lock_at(&[1, 2], it.flag), after(it.flag, PAGE_SIZE as u64));
-    bind(&mut story, Scene { flag: more, ..it });
+    let (mut story, it) = outlived();
+    let (relay, more) = (story.lock_at(&[1], it.flag), after(it.flag, PAGE_SIZE as u64));
+    story.writes(12, it.mutex, more, 1);
+    story.writes(12, it.mutex, it.flag, 9);
+    story.writes(12, it.guard, it.x, 1);
+    story.reads(12, it.mutex, it.flag);
+    story.reads(12, relay, after(it.x, 1 << 30));
+    story.settle();
     story.does(12, async move |t| {
         t.lock(it.guard).await;
         t.lock(it.mutex).await;
@@ -202,11 +207,13 @@ pub fn a_bound_word_outlives_its_page_s_home() {
 #[test]
 pub fn the_next_home_waits_for_its_write_back() {
     let (mut story, mut it) = outlived();
-    it.guard = story.lock_at(&[5, 6], it.x);
+    let next_home = story.chain_of(story.view().shard_of_block(it.x.page().block()))[1];
+    let home = if next_home == 5 { 4 } else { 5 };
+    it.guard = story.lock_at(&[home], it.x);
     bind(&mut story, it);
     hand_over(&mut story, it, 2);
     story.reads(4, it.mutex, it.flag);
-    crash_and_delay(&mut story, 3, (1, 5));
+    crash_and_delay(&mut story, 3, (if next_home == 1 { 6 } else { 1 }, home));
     assert_eq!(look_meanwhile(&mut story, it.x), 7);
 }
 

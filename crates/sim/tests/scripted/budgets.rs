@@ -129,17 +129,17 @@ fn costs_at_most(workload: Workload, saved: [f64; 3], ahead: [f64; 3]) {
 
 #[test]
 fn packed_records() {
-    costs_at_most(Workload::Packed, [8.5, 21.0, 4200.0], [4.8, 14.0, 3000.0]);
+    costs_at_most(Workload::Packed, [2.5, 6.6, 1460.0], [1.3, 4.2, 820.0]);
 }
 
 #[test]
 fn spread_records() {
-    costs_at_most(Workload::Spread, [8.3, 19.0, 2500.0], [4.7, 11.5, 1350.0]);
+    costs_at_most(Workload::Spread, [2.5, 6.6, 1460.0], [1.3, 4.2, 820.0]);
 }
 
 #[test]
 fn scattered_records() {
-    costs_at_most(Workload::Scatter, [9.0, 21.0, 2750.0], [5.3, 13.3, 1530.0]);
+    costs_at_most(Workload::Scatter, [3.4, 9.9, 2180.0], [2.1, 7.0, 1500.0]);
 }
 
 #[test]
@@ -149,5 +149,5 @@ fn a_hot_lock() {
 
 #[test]
 fn private_locks() {
-    costs_at_most(Workload::Private, [7.4, 15.2, 2380.0], [4.3, 8.1, 1150.0]);
+    costs_at_most(Workload::Private, [1.1, 2.2, 420.0], [0.05, 0.1, 15.0]);
 }

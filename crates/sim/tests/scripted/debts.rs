@@ -22,10 +22,8 @@ pub fn scene(regime: Regime) -> (Story, Scene) {
         setup.job.workers_per_node = 2.try_into().expect("it is not zero");
         (setup.job.consistency, setup.job.regime, setup.mortal) = (Consistency::Release, regime, false);
     });
-    let chain =
-        |machine: u16| if regime == Regime::RunAhead { vec![machine] } else { vec![machine, machine + 1] };
-    let (x, flag) = (story.page_at(&chain(3)), story.page_at(&chain(0)));
-    let scene = Scene { x, guard: story.lock_at(&chain(4), x), flag, mutex: story.lock_at(&chain(0), flag) };
+    let (x, flag) = (story.page_at(&[3]), story.page_at(&[0]));
+    let scene = Scene { x, guard: story.lock_at(&[4], x), flag, mutex: story.lock_at(&[0], flag) };
     assert_eq!(story.gets(4, x), 0);
     (story, scene)
 }
