@@ -102,3 +102,18 @@ fn threads_lend_records_while_a_machine_dies() {
     outlive_a_machine(&sandbox, "--on-failure continue", 8192);
     outlive_a_machine(&sandbox, "--on-failure restart --checkpoint-every 300ms", 384);
 }
+
+/// Each record is used only six times, so this counts the cost of binding it too. Without bindings a section sends 1,200 bytes.
+#[test]
+fn an_acquirer_is_not_sent_its_record_s_page() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/one_word.c", &["-llockclock"]);
+    sandbox.run("run --nodes 3 --ranks 3 --report report -- ./one_word").success();
+    let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+    let bytes: u64 = report["bytes_by_purpose"].as_object().unwrap().values().filter_map(Value::as_u64).sum();
+    assert_eq!(report["sections"], 12_000);
+    assert!(
+        bytes / 12_000 < 1000 && report["counters"]["loose_releases"].as_u64().unwrap() < 6000,
+        "{report}"
+    );
+}

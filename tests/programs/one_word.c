@@ -1,5 +1,8 @@
-/* Each section changes one word of a full record, under that record's mutex. Thirteen records share a page. */
-#include "common.h"
+// Ranks whose sections each change one word of a full record, under that record's mutex. Thirteen records share a page.
+#include <lockclock.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
 
 int main(void) {
     enum { RECORDS = 2000, SECTIONS = 4000 };
@@ -9,7 +12,6 @@ int main(void) {
     srand(1 + lockclock_rank());
     for (int section = 0; section < SECTIONS; section++) {
         int index = rand() % RECORDS;
-        LOCK(&records[index].mutex), records[index].words[0]++, UNLOCK(&records[index].mutex);
+        pthread_mutex_lock(&records[index].mutex), records[index].words[0]++, pthread_mutex_unlock(&records[index].mutex);
     }
-    ANSWER(1, "all sections are done");
 }
