@@ -32,6 +32,17 @@ Used blocks still pass through a lock, on both sides, since their old bytes must
 
 To measure one and wait a hundred times as long was written first, and dropped: load stretches that time, and the first publication, which is the dearest, would still be made. It now waits a second for each megabyte that the thread has open.
 
+## And the news that comes unasked
+
+A thread that only computed also gave up its stale pages every 64 ms. That had cost little while every writer of a page was sent the others' diffs. Once writers of many pages got notices instead ([2792](2792-first-use-of-an-allocation.md)), each thread that ended
+made all the others fetch their pages again, and a second fault subscribed them. So that period grows with the megabytes too, but not in a strict job.
+
+| MB on the wire, on 12 nodes of two threads | Every writer gets diffs | Notices | And the news backs off |
+|---|---|---|---|
+| `migrate --frequencies 480 --work 20 --progress 0 --stack 0`, whose images are 88 | 1,257 | 1,765 | 302 |
+| `--stack 2`, 35 | 457 | 702 | 93 |
+| `trips/rows.c` on 8 nodes, 13 | | 112 to 135 | 16 to 17 |
+
 ## Each by itself
 
 Round trips are from `lockclock_hops` ([2751](2751-counting-round-trips.md)).

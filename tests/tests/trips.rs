@@ -85,3 +85,12 @@ fn a_field_that_main_has_cleared_once_does_not_go_to_main_at_every_step() {
     let (by_team, by_main) = (published("team"), published("main"));
     assert!(by_main < by_team + 8 * FIELD_BYTES, "{by_main} bytes against {by_team}");
 }
+
+/// A thread that was shown the news while it computed fetched its rows again, and was then sent all the others' too.
+#[test]
+fn a_thread_that_only_computes_keeps_its_stale_pages() {
+    const ROWS_BYTES: u64 = 4096 * 8 * 400;
+    let report = Constructs::new("rows.c", &[]).count(8, 1, &[]).report;
+    let sent = &report["bytes_by_purpose"];
+    assert!(sent["publications"].as_u64().unwrap() < 3 * ROWS_BYTES, "{sent}");
+}

@@ -7,7 +7,7 @@
 //!
 //! A loop that counts or computes as it polls looks like any other work. So a thread that has not synchronised for a while
 //! is shown the news too, and more rarely made to pass on its writes. Most such threads only compute. So the more one has
-//! written, the longer it is left alone, which keeps that to about a hundredth of its time.
+//! written, the longer it is left alone, which keeps both to about a hundredth of its time.
 //!
 //! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
@@ -39,6 +39,8 @@ const TICKS_PER_REFRESH: u32 = 16;
 const TICKS_PER_PUBLICATION: u32 = 256;
 /// It has that long for each megabyte that it may have written, up to so many. A node merges 80 a second, if others write them too.
 const MOST_MEGABYTES: usize = 64;
+/// Likewise for the news, which then comes every 16 s.
+const MOST_MEGABYTES_FOR_NEWS: usize = 256;
 /// A loop has several instructions, and a tick may come at any of them.
 const STATES_KEPT: usize = 32;
 /// A thread has stopped spinning when so many ticks in a row have found it in a new state.
@@ -220,7 +222,9 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     HANDLERS_TICKS.store(0, Relaxed);
     let quiet_ticks = QUIET_TICKS.fetch_add(1, Relaxed).wrapping_add(1);
     if quiet_ticks.is_multiple_of(TICKS_PER_REFRESH) && is_worker() && !single_thread::is_single() {
-        runtime::interrupts::serve_soon();
+        if is_refresh_due(quiet_ticks) {
+            runtime::interrupts::serve_soon();
+        }
         // A store that is ordered is not even seen on its own node until then.
         runtime::ordering::show_in_passing();
     }
@@ -246,9 +250,18 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     }
 }
 
+/// Each stale page that it gives up and still writes must be fetched again. Where stores are ordered, a plain load may be an atomic one.
+fn is_refresh_due(quiet_ticks: u32) -> bool {
+    let periods = megabytes_written().min(MOST_MEGABYTES_FOR_NEWS).next_power_of_two();
+    runtime::ordering::has_begun() || ((quiet_ticks / TICKS_PER_REFRESH) as usize).is_multiple_of(periods)
+}
+
+fn megabytes_written() -> usize {
+    runtime::inspect(|worker| worker.unpublished_bytes()) >> 20
+}
+
 fn is_publication_due(quiet_ticks: u32) -> bool {
-    let megabytes = runtime::inspect(|worker| worker.unpublished_bytes()) >> 20;
-    (quiet_ticks / TICKS_PER_PUBLICATION) as usize >= megabytes.min(MOST_MEGABYTES)
+    (quiet_ticks / TICKS_PER_PUBLICATION) as usize >= megabytes_written().min(MOST_MEGABYTES)
 }
 
 /// A handler that runs for long may be waiting for the answer to a store of its own.
