@@ -126,6 +126,8 @@ pub enum Bug {
     LostBindingsLeftUnwritten,
     /// Their pages' new home serves before it has.
     MovedShardServesAtOnce,
+    /// Under `release`, a lock is biased to a worker whose unlocked writes are still on their way.
+    UnlockOutrunsFreedStores,
     /// A grant leaves out the oldest release that the acquirer lacks.
     GrantOneClockShort,
     /// A node serves its workers whether or not it holds its lease.

@@ -183,6 +183,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::TornWordTolerated,
     Bug::TrustedLibraryBlamed,
     Bug::TryRefusedByAPlace,
+    Bug::UnlockOutrunsFreedStores,
     Bug::UnlockOvertakesUnlockedWrites,
     Bug::UnlockReturnsWhileCut,
     Bug::UnsavedBytesPublished,

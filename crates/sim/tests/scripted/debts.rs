@@ -84,6 +84,39 @@ fn mutexes_that_stay_on_a_node_write_nothing_back() {
     assert_eq!(alternate(1..6), alternate(6..50));
 }
 
+#[test]
+pub fn stores_to_a_freed_block_do_not_race_with_its_next_life() {
+    let (mut story, it) = scene(Regime::RunAhead);
+    let block = it.x..Address(it.x.0 + 8);
+    // A page with a saved write stays homed.
+    story.writes(4, it.guard, it.x, 1);
+    story.meet_afresh(&[2, 4]);
+    (0..4).for_each(|turn| story.writes(2, it.mutex, it.flag, turn));
+    story.sets(2, it.x, u64::MAX / 3);
+    story.cut(1, 3);
+    let freed = block.clone();
+    let freeing = story.starts(2, async move |t| {
+        assert!(t.free(freed));
+        write(&t, it.mutex, it.flag, 9).await;
+        t.time()
+    });
+    story.settle();
+    if !story.is_done(&freeing) {
+        story.world.mend();
+    }
+    let after = story.finishes(freeing);
+    let reusing = story.starts(4, async move |t| {
+        t.just(Call::Rewrite { range: block, after }).await;
+        t.set(it.x, u64::MAX / 5).await;
+        t.just(Call::Publish).await;
+    });
+    story.settle();
+    story.world.mend();
+    story.finishes(reusing);
+    story.world.run_for(crate::story::TIMEOUT);
+    assert_eq!(story.gets(4, it.x), u64::MAX / 5);
+}
+
 /// Worker 12 has written the word and then set the flag. The mutex waits at machine 6's gate, since that cannot reach the word's lock.
 fn gated() -> (Story, Scene) {
     let (mut story, it) = outlived();
