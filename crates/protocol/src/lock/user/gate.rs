@@ -30,8 +30,11 @@ impl LockUser {
     pub fn passing_lock(&self, worker: WorkerId, cx: &Context) -> Option<(LockId, Clock)> {
         let [held] = &self.sections.get(&worker)?.held[..] else { return None };
         let token = &self.tokens[&held.lock];
-        let is_passing = token.is_unwanted() && !token.stays() && token.large.is_empty();
-        let has_paid = cx.counters.debts_paid >= cx.job.limits.debts_before_first_use;
+        let (paid, loose) = (cx.counters.debts_paid, cx.counters.loose_releases);
+        // A token that is kept may still be taken away before its next section, and then most debts are paid one by one.
+        let is_passing =
+            token.is_unwanted() && token.large.is_empty() && (!token.stays() || paid > loose / 2);
+        let has_paid = paid >= cx.job.limits.debts_before_first_use;
         (is_passing && has_paid).then(|| (held.lock, token.releases.clock()))
     }
 
