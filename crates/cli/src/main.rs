@@ -10,7 +10,7 @@ mod top;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use lockclock_launch::options::RunOptions;
-use lockclock_launch::{allocation, nodes, signals, status, terminal};
+use lockclock_launch::{allocation, nodes, signals, status, steering, terminal};
 use lockclock_node::version::Version;
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -64,6 +64,10 @@ enum Command {
     Status(status::StatusOptions),
     /// Watch a running job: rates, waits, traffic, nodes and the busiest locks
     Top(status::Choice),
+    /// Take a machine out of a job that restarts, and lose no work
+    Drain(steering::SteeringOptions),
+    /// Bring a machine into a job that restarts, in the place of one that has left or been lost
+    Add(steering::SteeringOptions),
     /// Give a running job's figures to Prometheus
     Metrics(status::metrics::MetricsOptions),
     /// Check that machines and the network between them are fit for lockclock
@@ -111,6 +115,8 @@ impl Command {
             Self::Compiler(command) => command.execute(),
             Self::Status(options) => options.show(),
             Self::Top(choice) => top::watch(&choice),
+            Self::Drain(options) => options.drain(),
+            Self::Add(options) => options.add(),
             Self::Metrics(options) => options.serve(),
             Self::Doctor(options) => options.examine(),
             Self::Examine => doctor::serve(),

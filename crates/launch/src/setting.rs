@@ -1,8 +1,9 @@
 //! All that is settled about a job before any process is started.
 
-use super::cluster::{Cluster, Role};
+use super::cluster::{Cluster, Host, Role};
 use super::ends::Ends;
 use super::ports::Claim;
+use super::replacements::Replacements;
 use crate::options::{OnFailure, Resume, RunOptions};
 use crate::terminal::BadOption;
 use anyhow::{Context, anyhow, ensure};
@@ -43,6 +44,7 @@ pub const FIRST_PORTS: Range<u16> = 10_240..16_000;
 pub struct Setting {
     pub name: String,
     pub cluster: Cluster,
+    pub replacements: Replacements,
     #[serde(with = "lockclock_protocol::job::with_racks")]
     pub job: Job,
     pub program: Vec<OsString>,
@@ -64,6 +66,9 @@ pub struct Setting {
     /// In a job that restarts: which incarnation this is, and where its nodes listen.
     incarnation: Option<(u32, Vec<SocketAddr>)>,
     earlier: Earlier,
+    /// As in [`Plan::is_undersized`].
+    #[serde(skip)]
+    pub is_undersized: bool,
     fill_cores: bool,
     key: JobKey,
     /// Tells this job from any other with the same key file, where one command starts all its machines.
@@ -142,9 +147,11 @@ impl Setting {
             environment: None,
             incarnation: None,
             earlier: Earlier::default(),
+            is_undersized: false,
             fill_cores: options.workers_per_node.is_none() && !cluster.is_emulated(),
             salt: if cluster.own_machine().is_none() { random() } else { [0; 16] },
             cluster,
+            replacements: Replacements::default(),
             job,
             program: program.into(),
             policy: crate::options::policy(options.strict, &options.trust),
@@ -217,6 +224,7 @@ impl Setting {
             profile: self.profile,
             data: self.data.clone(),
             earlier: self.earlier.clone(),
+            is_undersized: self.is_undersized,
         })
     }
 
@@ -260,7 +268,12 @@ impl Setting {
 
     /// Machine by machine, the addresses of the nodes and then of the warden.
     fn all_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
-        self.cluster.addresses(self.job.nodes_per_host + 1, self.port.expect("it has been fixed"))
+        let each = self.job.nodes_per_host + 1;
+        let first =
+            self.cluster.addresses(each, self.port.expect("it has been fixed"))?.into_iter().enumerate();
+        Ok(first
+            .map(|(index, it)| self.replacements.redirect((index / usize::from(each)) as u16, it))
+            .collect())
     }
 
     /// Where each machine's warden listens.
@@ -313,14 +326,29 @@ impl Setting {
         let machines = || incarnation.members.iter().map(|member| usize::from(member.machine));
         let addresses =
             machines().flat_map(|machine| &all[machine * (nodes + 1)..][..nodes]).copied().collect();
-        let hosts = machines().map(|machine| self.cluster.hosts[machine].clone()).collect();
+        let hosts = machines().map(|machine| self.machine(machine as u16).clone()).collect();
         Ok(Self {
             cluster: Cluster { hosts, role: Role::Member(place as u16) },
+            replacements: Replacements::default(),
             job: incarnation.job(&self.job),
             incarnation: Some((incarnation.number, addresses)),
             data: None,
             ..self.clone()
         })
+    }
+
+    /// The host that has this place in the list now.
+    pub fn machine(&self, machine: u16) -> &Host {
+        self.replacements.get(machine).unwrap_or(&self.cluster.hosts[usize::from(machine)])
+    }
+
+    /// The place of the host that has this name or address.
+    pub fn machine_named(&self, name: &str) -> Result<u16, String> {
+        let is_it =
+            |host: &Host| host.name == name || host.network_name == name || name.parse() == Ok(host.ip);
+        (0..self.job.machines)
+            .find(|&it| is_it(self.machine(it)))
+            .ok_or_else(|| "the job has no such machine".into())
     }
 
     /// The slots of one machine.

@@ -58,10 +58,13 @@ struct Actions {
     interrupt: Box<dyn Fn(i32) + Send + Sync>,
 }
 
+type Notice = Arc<dyn Fn(&dyn Fn()) + Send + Sync>;
+
 #[derive(Default)]
 struct State {
     stage: Stage,
     actions: Option<Arc<Actions>>,
+    on_notice: Option<Notice>,
     /// The last of each signal that asks for an end, and when it came to this process.
     received: BTreeMap<i32, (UserSignal, Instant)>,
     /// When each was last known to be for the whole job.
@@ -136,6 +139,20 @@ pub fn attend(
 ) {
     let actions = Actions { scope, pass_on: Box::new(pass_on), interrupt: Box::new(interrupt) };
     change(|state| state.actions = Some(Arc::new(actions)));
+}
+
+/// Says what to do before this machine dies of a SIGTERM that the rest of the job has not had. `leave` is given a way to let those
+/// go on who [await the verdict](await_verdict).
+pub fn on_notice(leave: impl Fn(&dyn Fn()) + Send + Sync + 'static) {
+    change(|state| state.on_notice = Some(Arc::new(leave)));
+}
+
+fn give_notice() {
+    let (leave, is_released) = (state().on_notice.clone(), std::cell::Cell::new(false));
+    leave.inspect(|leave| {
+        leave(&|| change(|state| state.undecided -= usize::from(!is_released.replace(true))))
+    });
+    change(|state| state.undecided += usize::from(is_released.get()));
 }
 
 /// For the far end of a head's connections. The head passes signals on, and one that it has not had kills this process.
@@ -278,6 +295,9 @@ fn take(signal: UserSignal) {
             let _ = threads::spawn_within(Duration::ZERO, move || await_answer(number));
             let decide = move || {
                 if !reaches_job(signal) {
+                    if number == SIGTERM && state().stage != Stage::NotBegun {
+                        give_notice();
+                    }
                     interrupt(number);
                 }
                 change(|state| state.undecided -= 1);

@@ -2,15 +2,16 @@
 
 use super::cluster::Role;
 use super::event::{Event, Interrupted, News};
-use super::nodes::{Nodes, ssh};
+use super::nodes::{Nodes, logins, ssh};
 use super::setting::Setting;
+use super::stopwatch::Stopwatch;
 use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
 use lockclock_node::control::{Notice, Order};
 use lockclock_node::plan::Plan;
 use lockclock_protocol::Slot;
 use std::collections::BTreeSet;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 use tracing::{debug, info};
 
@@ -20,6 +21,8 @@ const PORT_ATTEMPTS: usize = 20;
 /// its own until its memory is freed.
 const FIXED_PORT_ATTEMPTS: usize = 60;
 const FIXED_PORT_GAP: Duration = Duration::from_millis(50);
+/// How often the logins are looked at.
+const TICK: Duration = Duration::from_millis(200);
 
 /// Sends plans until one suits every node, tells them to go, and gives that plan.
 pub fn start(
@@ -66,14 +69,23 @@ fn await_answers(
     events: &Receiver<Event>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Option<String>> {
-    let patience = if setting.cluster.role == Role::Head { ssh::PATIENCE } else { Duration::MAX };
     let mut awaited: BTreeSet<_> = setting.own_slots().map(Slot).collect();
-    let mut conflict = None;
+    let (mut conflict, mut quiet) = (None, Stopwatch::start());
     while let Some(&first) = awaited.first() {
         progress.tick();
-        let Ok(event) = events.recv_timeout(patience) else {
-            bail!(ssh::no_answer(setting.host(first)));
+        let event = match events.recv_timeout(TICK) {
+            Ok(event) => event,
+            Err(RecvTimeoutError::Disconnected) => bail!(ssh::no_answer(setting.host(first))),
+            Err(RecvTimeoutError::Timeout) => {
+                logins::poll(|_| false);
+                let waited = quiet.elapsed();
+                match awaited.iter().find(|it| logins::is_late(it.0 / setting.job.nodes_per_host, waited)) {
+                    Some(&late) => bail!(ssh::no_answer(setting.host(late))),
+                    None => continue,
+                }
+            }
         };
+        quiet = Stopwatch::start();
         let (slot, news) = match event {
             Event::News(slot, news) => (slot, news),
             Event::Signal(signal) => bail!(Interrupted(signal)),

@@ -64,6 +64,8 @@ pub enum Notice {
     },
     /// It has become a member of the job.
     Joined,
+    /// Its machine [is undersized](crate::plan::Plan::is_undersized), and has run out of memory.
+    Exhausted,
     /// A worker's process runs.
     Started {
         /// Which worker.

@@ -44,6 +44,8 @@ pub struct Plan {
     pub keep_free: Option<u64>,
     /// The machines that hold each part of a checkpoint, or 0 if the job takes none.
     pub checkpoint_copies: u8,
+    /// Whether the job can go on without this machine if its memory runs out. The launcher is then told, and not the other nodes.
+    pub is_undersized: bool,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
     /// Whether the launcher wants samples for `--trace`.

@@ -117,6 +117,11 @@ impl Gauge {
         nodes * (image.blocks() * 512 + heaps + checkpoints / self.nodes_per_host) < used / BLAMED_SHARE
     }
 
+    /// The bytes that this process could have if nothing else ran.
+    pub fn size(&self) -> u64 {
+        self.groups.iter().map(|it| it.1).chain(room_in_machine().map(|it| it.0)).min().unwrap_or(0)
+    }
+
     /// The bytes that can be had beyond what is to stay free.
     pub fn spare(&self) -> u64 {
         let (size, free) = self.room();

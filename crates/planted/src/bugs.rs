@@ -376,6 +376,22 @@ pub enum Bug {
     VotersStayInOneRack,
     /// A share that has moved to its holder's rack gets no copy in another.
     HoldersShareRack,
+    /// A machine that is drained leaves at once, though no other has some of its shares.
+    LeaverTakesLastCopy,
+    /// The workers run on after the checkpoint at which machines leave or join.
+    WorkersRunOnAtRegrouping,
+    /// What keeps a job from going on without a drained machine ends it.
+    RefusalEndsJob,
+    /// A machine that has come back waits for the next failure.
+    SpareLeftWaiting,
+    /// A machine that joins is given no worker.
+    NewcomerLeftIdle,
+    /// A starved machine is drained, though all the others are starved too.
+    AnyStarvedMachineBlamed,
+    /// A machine that is much smaller than the others ends the job when its memory runs out.
+    SmallMachineEndsJob,
+    /// A job goes back to its start, though it has changed files.
+    RewindIgnoresFiles,
     /// A share is given to a machine that has no memory to run it, though others have.
     RunnersRoomIgnored,
     /// A spare does not say how much memory it has, and is taken to have enough.

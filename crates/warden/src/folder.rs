@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
@@ -266,6 +267,29 @@ impl Folder {
                 Ok(())
             });
         }
+    }
+
+    /// Reads a share of the job with this origin from the first folder beside this one that has it whole. It takes no lock, which
+    /// a lost machine may keep, since such a file never changes.
+    pub fn salvage(&self, origin: u64, id: ShareId, found: &mut Shares) {
+        let read = |folder: PathBuf| {
+            let file = File::open(folder.join(format!("{}{}", Self::prefix(id.0), id.1)))?;
+            let is_own = file.metadata()?.uid() == rustix::process::geteuid().as_raw();
+            let (mut file, mut pieces) = (BufReader::new(file), Vec::new());
+            if !is_own || next::<(Label, u64)>(&mut file)?.1 != origin {
+                return Err(io::Error::other("it is another job's"));
+            }
+            while !file.fill_buf()?.is_empty() {
+                pieces.push(next(&mut file)?);
+            }
+            Ok(pieces)
+        };
+        let folders = fs::read_dir(self.claim.path().parent().unwrap_or(Path::new(".")))
+            .into_iter()
+            .flatten()
+            .flatten();
+        let mut folders = folders.filter(|it| it.file_name().to_string_lossy().starts_with(MACHINE));
+        folders.find_map(|it| read(it.path()).ok()).into_iter().flatten().for_each(|piece| found.take(piece));
     }
 
     /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,

@@ -2,10 +2,13 @@
 //!
 //! Each piece of output says where it belongs, so one that a new initiator sends again is shown only once.
 
+mod changes;
+
 use super::input;
 use super::streams::{Down, Streams, Up, tell};
 use super::{outage, warden};
 use anyhow::{Context, bail};
+use changes::{Changes, Wardens};
 use lockclock_launch::cluster::Role;
 use lockclock_launch::event::Interrupted;
 use lockclock_launch::nodes::console::{
@@ -13,6 +16,7 @@ use lockclock_launch::nodes::console::{
 };
 use lockclock_launch::nodes::leftovers::{self, Farewell};
 use lockclock_launch::nodes::local::{end_all_that_can_die, raise_descriptor_limit};
+use lockclock_launch::nodes::logins::{self, Login};
 use lockclock_launch::nodes::relay::GREETING;
 use lockclock_launch::nodes::tether::BEAT_GAP;
 use lockclock_launch::nodes::{self, ssh};
@@ -22,6 +26,7 @@ use lockclock_launch::signals::{self, Scope};
 use lockclock_launch::status::picture::Picture;
 use lockclock_launch::status::socket;
 use lockclock_launch::stdin::{self, Appetite};
+use lockclock_launch::steering::{self, Asker, Request};
 use lockclock_launch::stopwatch::Stopwatch;
 use lockclock_launch::surroundings::Surroundings;
 use lockclock_launch::terminal::say;
@@ -72,6 +77,7 @@ enum Event {
     /// Or else they have ended with this.
     Left(u16, Sequel),
     Query(UnixStream),
+    Request(Request, Asker),
     Signal(i32),
 }
 
@@ -87,7 +93,13 @@ struct Sequel {
 struct Head<'a> {
     setting: &'a Setting,
     report: &'a Report,
-    wardens: Vec<Sender<Down>>,
+    wardens: Wardens,
+    /// What it takes to start another.
+    surroundings: Surroundings,
+    events: Sender<Event>,
+    changes: Changes,
+    /// The machines that the user has asked to leave.
+    leavers: BTreeSet<u16>,
     /// The machines whose wardens have yet to speak, those whose wardens may speak again, and those that may yet show errors.
     unheard: BTreeSet<u16>,
     living: BTreeSet<u16>,
@@ -154,11 +166,6 @@ fn interrupt(events: &Sender<Event>, signal: i32) {
     }
 }
 
-fn tell_all(wardens: &[Sender<Down>], down: &Down) {
-    // A warden that is gone misses it.
-    wardens.iter().for_each(|it| drop(it.send(down.clone())));
-}
-
 /// Whether this command's own SIGTERM is about to follow.
 fn is_terminated(events: &Receiver<Event>) -> bool {
     let start = Instant::now();
@@ -175,10 +182,21 @@ impl<'a> Head<'a> {
         }
         let machines = BTreeSet::from_iter(0..setting.job.machines);
         let surroundings = Surroundings::own(nodes::environment(setting))?;
-        let wardens = machines.iter().map(|&machine| start(setting, &surroundings, machine, events.clone()));
-        let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
+        let (wardens, asked, own) = (Wardens::default(), events.clone(), events.clone());
+        steering::listen(&setting.name, move |request, asker| {
+            drop(asked.send(Event::Request(request, asker)))
+        })?;
+        let mut changes = Changes::default();
+        if setting.cluster.role == Role::Head {
+            logins::expect(&Vec::from_iter(setting.cluster.hosts.iter().map(|it| &*it.name)));
+        }
+        for &machine in &machines {
+            let login = logins::begin(machine, &setting.machine(machine).name);
+            wardens.add(machine, start(setting, &surroundings, machine, events.clone(), false, login)?);
+            changes.connected.insert(machine);
+        }
         let (readers, signalled) = (wardens.clone(), wardens.clone());
-        let (pass_on, events) = (move |signal| tell_all(&signalled, &Down::Signal(signal)), events.clone());
+        let (pass_on, events) = (move |signal| signalled.tell_all(&Down::Signal(signal)), events.clone());
         signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, signal));
         // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
@@ -186,7 +204,7 @@ impl<'a> Head<'a> {
             setting.ends.input.as_ref(),
             if resumes { Appetite::Eager } else { Appetite::Sparing },
             setting.data.is_some(),
-            move |offset, bytes, rest| tell_all(&readers, &Down::Input(offset, bytes.to_vec().into(), rest)),
+            move |offset, bytes, rest| readers.tell_all(&Down::Input(offset, bytes.to_vec().into(), rest)),
         );
         let has_sigterm = Arc::<AtomicBool>::default();
         if setting.data.is_some() {
@@ -196,6 +214,10 @@ impl<'a> Head<'a> {
             setting,
             report,
             wardens,
+            surroundings,
+            events: own,
+            changes,
+            leavers: BTreeSet::new(),
             unheard: machines.clone(),
             living: machines.clone(),
             open: machines,
@@ -215,19 +237,22 @@ impl<'a> Head<'a> {
     }
 
     fn host(&self, machine: u16) -> &str {
-        &self.setting.cluster.hosts[usize::from(machine)].name
+        &self.setting.machine(machine).name
     }
 
     fn follow(&mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
         let mut quiet = Stopwatch::start();
         while !self.open.is_empty() && !self.is_out_of_patience(quiet.elapsed())? {
             let event = events.recv_timeout(TICK).ok();
+            if let Some(Event::Closed(machine)) = event {
+                self.changes.note_closed(machine);
+            }
             let is_progress = match &event {
                 Some(Event::Up(machine, _)) if self.end.is_none() => {
                     self.admit_if_late(*machine);
                     self.unheard.remove(machine) || self.unheard.is_empty()
                 }
-                None | Some(Event::Up(_, Up::Beat) | Event::Query(_)) => false,
+                None | Some(Event::Up(_, Up::Beat) | Event::Query(_) | Event::Request(..)) => false,
                 Some(_) => true,
             };
             if let Some(event) = event
@@ -235,6 +260,7 @@ impl<'a> Head<'a> {
             {
                 return Ok(Outcome::interrupted(Interrupted(signal)));
             }
+            self.try_lost_machines();
             if is_progress || WRITERS.load(Relaxed) > 0 {
                 quiet = Stopwatch::start();
             }
@@ -254,10 +280,8 @@ impl<'a> Head<'a> {
     fn is_out_of_patience(&mut self, quiet: Duration) -> anyhow::Result<bool> {
         let is_remote = self.setting.cluster.role == Role::Head;
         if self.end.is_none() {
-            if let Some(&machine) = self.unheard.first()
-                && is_remote
-                && quiet > ssh::PATIENCE
-            {
+            logins::poll(|count| self.may_lack(count));
+            if let Some(&machine) = self.unheard.iter().find(|&&it| logins::is_late(it, quiet)) {
                 let reason = ssh::no_answer(self.host(machine));
                 anyhow::ensure!(self.start_without(machine), reason);
                 say(reason);
@@ -278,18 +302,23 @@ impl<'a> Head<'a> {
         Ok(is_late)
     }
 
+    /// Whether the job may form without so many more machines.
+    fn may_lack(&self, count: usize) -> bool {
+        let (job, is_resuming) = (&self.setting.job, self.setting.data.as_ref().is_some_and(|it| it.resume));
+        self.setting.cluster.role == Role::Head
+            && Agreement::may_form_without(self.absent.len() + count, job.machines, is_resuming)
+    }
+
     /// Has the wardens form the job without a machine that has never answered, if they may.
     fn start_without(&mut self, machine: u16) -> bool {
-        let (job, is_resuming) = (&self.setting.job, self.setting.data.as_ref().is_some_and(|it| it.resume));
-        let may = self.setting.cluster.role == Role::Head
-            && Agreement::may_form_without(self.absent.len() + 1, job.machines, is_resuming);
+        let may = self.may_lack(1);
         if may {
             say(format_args!("starting without {}", self.host(machine)));
             self.absent.insert(machine, false);
             for machines in [&mut self.unheard, &mut self.living, &mut self.open] {
                 machines.remove(&machine);
             }
-            tell_all(&self.wardens, &Down::Shun(machine));
+            self.wardens.tell_all(&Down::Shun(machine));
         }
         may
     }
@@ -299,8 +328,13 @@ impl<'a> Head<'a> {
             *has_answered = true;
             self.living.insert(machine);
             self.open.insert(machine);
-            tell_all(&self.wardens, &Down::Admit(machine));
-            say(format_args!("{} has answered after all, and waits as a spare", self.host(machine)));
+            self.wardens.tell_all(&Down::Admit(machine));
+            if !self.changes.is_awaited(machine) {
+                say(format_args!(
+                    "{} has answered after all, and waits as a spare until it can be taken in",
+                    self.host(machine)
+                ));
+            }
         }
     }
 
@@ -314,19 +348,19 @@ impl<'a> Head<'a> {
                     Ok(()) => {}
                     Err(Cut::Stalled(count)) => {
                         self.is_stalled = true;
-                        tell_all(&self.wardens, &Down::Adjourn);
-                        tell_all(&self.wardens, &Down::OutputStalled(self.shown.max(offset) + count as u64));
+                        self.wardens.tell_all(&Down::Adjourn);
+                        self.wardens.tell_all(&Down::OutputStalled(self.shown.max(offset) + count as u64));
                         return Ok(None);
                     }
                     Err(Cut::Broken(count)) if self.is_adjourning || outlives_reader() => {
-                        tell_all(&self.wardens, &Down::OutputCut(count == 0));
+                        self.wardens.tell_all(&Down::OutputCut(count == 0));
                         return Ok(None);
                     }
                     Err(Cut::Broken(_)) => return Ok(Some(SIGPIPE)),
                 }
                 self.shown = self.shown.max(offset + bytes.len() as u64);
                 match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {
-                    Ok(()) => tell_all(&self.wardens, &Down::Shown(self.shown)),
+                    Ok(()) => self.wardens.tell_all(&Down::Shown(self.shown)),
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }
             }
@@ -339,7 +373,7 @@ impl<'a> Head<'a> {
                 match nodes::rewrites::commit(&rewrite, self.setting.data.is_some()) {
                     Ok(()) => {
                         self.last_rewriter = number;
-                        tell_all(&self.wardens, &Down::Rewritten(number));
+                        self.wardens.tell_all(&Down::Rewritten(number));
                     }
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }
@@ -356,6 +390,11 @@ impl<'a> Head<'a> {
                 self.sequels.push(sequel);
             }
             Event::Up(machine, Up::Picture(json)) => self.handle_picture(machine, json.into_vec()),
+            Event::Request(request, asker) => self.handle_request(request, asker),
+            Event::Up(machine, Up::Steered(answer)) => {
+                self.changes.handle_answer(machine, answer, self.leavers.contains(&machine))
+            }
+            Event::Up(machine, Up::Dismissed) => self.changes.note_dismissed(machine),
             Event::Up(_, Up::Stash(path)) => self.stashes.push(path.into()),
             Event::Up(_, Up::Members(machines)) => self.members = machines,
             Event::Up(_, Up::Ended(ending, json)) => self.handle_end(ending, json),
@@ -364,7 +403,7 @@ impl<'a> Head<'a> {
             Event::Gone(machine) => {
                 self.living.remove(&machine);
                 // If only the connection is lost, that warden goes on, and would send its output into nothing.
-                tell_all(&self.wardens, &Down::Shun(machine));
+                self.wardens.tell_all(&Down::Shun(machine));
             }
             Event::Closed(machine) if self.unheard.contains(&machine) && self.end.is_none() => {
                 // A signal for every process may end a warden that has only just been started.
@@ -381,10 +420,12 @@ impl<'a> Head<'a> {
                 None => self.ask(vec![asker], 0),
             },
             // `timeout` and batch scripts send it more than once.
-            Event::Signal(SIGTERM) if self.setting.data.is_some() && !signals::has_given_up() => {
+            Event::Signal(SIGTERM)
+                if self.setting.data.is_some() && !signals::has_given_up() && logins::are_over() =>
+            {
                 if !std::mem::replace(&mut self.is_adjourning, true) {
                     signals::note_adjourning();
-                    tell_all(&self.wardens, &Down::Adjourn);
+                    self.wardens.tell_all(&Down::Adjourn);
                 }
             }
             Event::Signal(signal) => return Ok(Some(signal)),
@@ -394,7 +435,7 @@ impl<'a> Head<'a> {
 
     fn handle_end(&mut self, ending: Ending, json: Option<String>) {
         if self.end.is_none() {
-            tell_all(&self.wardens, &Down::End(ending.clone()));
+            self.wardens.tell_all(&Down::End(ending.clone()));
         }
         let end = self.end.get_or_insert(Outcome { ending, picture: None, has_left: false });
         let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
@@ -404,7 +445,7 @@ impl<'a> Head<'a> {
     /// Asks the first living warden from this machine on for a picture. If there is none, the askers get none.
     fn ask(&mut self, askers: Vec<UnixStream>, first: u16) {
         let mut living = self.living.range(first..).copied();
-        let asked = living.find(|&machine| self.wardens[usize::from(machine)].send(Down::Query).is_ok());
+        let asked = living.find(|&machine| self.wardens.tell(machine, Down::Query));
         self.query = asked.map(|machine| (askers, machine, Stopwatch::start()));
     }
 
@@ -423,21 +464,28 @@ impl<'a> Head<'a> {
     }
 }
 
+/// If it `is_quiet`, its errors are shown only once it has spoken.
 fn start(
     setting: &Setting,
     surroundings: &Surroundings,
     machine: u16,
     events: Sender<Event>,
+    is_quiet: bool,
+    login: Option<Login>,
 ) -> anyhow::Result<Sender<Down>> {
     let mut child = spawn(setting, machine)?;
     let pid = Pid::from_child(&child);
     let (mut stdin, mut stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
-    let errors = child.stderr.take().map(|stderr| threads::spawn(move || show_errors(stderr)));
+    let is_muted = Arc::new(AtomicBool::new(is_quiet));
+    let errors = child.stderr.take().zip(Some(is_muted.clone()));
+    let errors = errors.map(|(stderr, is_muted)| threads::spawn(move || show_errors(stderr, &is_muted)));
     let mut own = setting.clone();
     own.cluster.role = Role::Member(machine);
     let start = Start { setting: own, surroundings: surroundings.clone() };
     let (sender, downs) = mpsc::channel::<Down>();
     threads::spawn(move || {
+        // A warden waits only so long for the others.
+        logins::await_end();
         control::send(&mut stdin, &start)?;
         loop {
             match downs.recv_timeout(BEAT_GAP) {
@@ -449,7 +497,10 @@ fn start(
     });
     threads::spawn(move || {
         let mut farewell = None;
-        for up in ssh::messages(&mut stdout) {
+        let said = ssh::messages(&mut stdout);
+        drop(login);
+        for up in said {
+            is_muted.store(false, Relaxed);
             if let Up::Left(last) = up {
                 farewell = Some(last);
                 break;
@@ -469,7 +520,10 @@ fn start(
             Event::Left(machine, Sequel { processes, output: has_output.then_some(stdout) })
         }))?;
         errors.into_iter().for_each(|errors| errors.join().expect("a panic aborts"));
-        events.send(Event::Closed(machine))
+        let outcome = events.send(Event::Closed(machine));
+        // A long job may start many. The command's end may have reaped it already.
+        let _status = child.wait();
+        outcome
     });
     Ok(sender)
 }
@@ -481,16 +535,18 @@ fn write_errors(bytes: &[u8]) {
     WRITERS.fetch_sub(1, Relaxed);
 }
 
-fn show_errors(mut stderr: ChildStderr) {
+fn show_errors(mut stderr: ChildStderr, is_muted: &AtomicBool) {
     let mut buffer = vec![0; 1 << 16];
     while let Ok(count @ 1..) = stderr.read(&mut buffer) {
-        write_errors(&buffer[..count]);
+        if !is_muted.load(Relaxed) {
+            write_errors(&buffer[..count]);
+        }
     }
 }
 
 fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
     if setting.cluster.role == Role::Head {
-        let host = &setting.cluster.hosts[usize::from(machine)].name;
+        let host = &setting.machine(machine).name;
         let start = if setting.data.is_some() { ssh::start_outliving_sigterm } else { ssh::start };
         return start(host, COMMAND, ssh::patience(setting.job.failure_timeout) + outage::PATIENCE);
     }

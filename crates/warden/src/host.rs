@@ -81,6 +81,9 @@ pub fn serve(term: Term) -> Option<Picture> {
         let term = term.clone();
         threads::spawn(move || complete(restart::conduct(&term)));
     }
+    let paced = term.clone();
+    // Without a free thread, nobody hears that this machine is starved.
+    let _is_watched = threads::spawn_within(Duration::ZERO, move || super::pace::watch(&paced));
     complete(restart::serve(&term, &mut machine));
     machine.nodes?.kill()
 }
@@ -508,6 +511,18 @@ impl Host for Machine {
         };
         self.duty = verify().map_err(Failure::Obstacle)?;
         Ok(())
+    }
+
+    fn salvage(&self, id: restart::ShareId, found: &mut restart::Shares) {
+        self.term
+            .warden
+            .folder
+            .iter()
+            .for_each(|folder| folder.salvage(self.term.incarnation.origin, id, found));
+    }
+
+    fn size(&self) -> u64 {
+        lockclock_node::shortage::Gauge::of_warden().size()
     }
 
     fn room(&self) -> u64 {

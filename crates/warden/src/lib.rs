@@ -14,6 +14,7 @@
 //! | `watcher` | what the program's children do to files, and with a process id that it has lost |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
+//! | `steering`, `pace` | leaving and joining in good order, and whether this machine is starved |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
 //! | `output`, `keepers` | the output's file, for a program that looks at it and a job that resumes |
 //! | `relay`, `connections` | whether Slurm has passed the output on |
@@ -44,10 +45,12 @@ mod nodes;
 mod offsets;
 mod outage;
 mod output;
+mod pace;
 mod process;
 mod relay;
 mod run;
 mod state;
+mod steering;
 mod streams;
 mod user_signals;
 mod vdso;

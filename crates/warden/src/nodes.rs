@@ -64,11 +64,12 @@ pub fn pass_query(state: &State, asker: UnixStream) {
 impl Running {
     /// Starts them. `main` is to read standard input from `input_read` on.
     pub fn start(term: &Term, input_read: usize) -> anyhow::Result<Self> {
-        let setting = term
+        let mut setting = term
             .warden
             .setting
             .for_incarnation(&term.incarnation, term.place())?
             .with_earlier(beginnings::earlier(term));
+        setting.is_undersized = term.with(|state| state.logic.run.is_undersized).unwrap_or(false);
         let (door, (sender, events)) = (Door::open(term)?, mpsc::channel());
         let asked = term.warden.clone();
         let lasting = socket::Lasting::listen(term.incarnation.origin, move |asker| {
@@ -324,6 +325,11 @@ impl Sink for Tap {
             News::Notice(Notice::Profile(update)) => return report(Progress::Profile(update)),
             News::Notice(Notice::Sample(sample)) => {
                 return report(Progress::Sample(self.group(slot), sample));
+            }
+            News::Notice(Notice::Exhausted) => {
+                let cause = format!("{} has too little memory for its part", self.setting.host(slot));
+                // If the incarnation is over, the next finds that again.
+                return drop(self.term.with(|state| state.logic.leave_at_once(cause)));
             }
             News::Notice(Notice::Joined) => note_stage(&self.term, Stage::Running),
             News::Notice(Notice::Ended(Ending { status, .. })) => {

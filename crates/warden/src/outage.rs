@@ -72,7 +72,7 @@ impl Outage {
 }
 
 fn find_mismatch(warden: &Warden, mut missing: Vec<u16>) -> Option<String> {
-    let name = |machine: u16| &*warden.setting.cluster.hosts[usize::from(machine)].name;
+    let name = |machine: u16| &*warden.setting.machine(machine).name;
     let contact = missing.iter().find_map(|&it| warden.network.hello_of(it))?;
     missing.retain(|&it| warden.network.hello_of(it) == Some(contact));
     let others = Vec::from_iter(missing.into_iter().map(name)).join(", ");

@@ -16,6 +16,7 @@ use lockclock_launch::report::Progress;
 use lockclock_launch::setting::Setting;
 use lockclock_launch::terminal::say;
 use lockclock_launch::threads;
+use lockclock_launch::turns::key_of;
 use lockclock_launch::units::show_time;
 use lockclock_protocol::restart::{
     self, Delivery, Driver, Entry, Failure, Incarnation, Note, Over, Peer, Remark, Rules, Saved, Wishes,
@@ -36,6 +37,8 @@ pub type Reporter = Box<dyn Fn(Progress) + Send + Sync>;
 pub struct Warden {
     pub setting: Setting,
     pub me: Peer,
+    /// Names the running kernel.
+    kernel: u64,
     pub network: Network,
     pub streams: Streams,
     pub report: Reporter,
@@ -71,6 +74,10 @@ pub struct State {
     pub is_machine_signalled: bool,
     /// Whether its output can reach nobody any more, though Slurm still takes it.
     pub has_lost_srun: bool,
+    /// The requests to leave or join that it has yet to answer.
+    pub unanswered: usize,
+    /// Whether a SIGTERM has told it to leave.
+    pub has_notice: bool,
     /// Whether the job has ever run without it.
     pub has_been_spare: bool,
     /// Why it has asked the job to go on without it, until the next incarnation.
@@ -131,6 +138,8 @@ impl Warden {
             asked_to_stop: None,
             is_machine_signalled: false,
             has_lost_srun: false,
+            unanswered: 0,
+            has_notice: false,
             has_been_spare: false,
             disk_error: None,
         });
@@ -138,6 +147,7 @@ impl Warden {
         Self {
             setting,
             me,
+            kernel: key_of(&std::fs::read("/proc/sys/kernel/random/boot_id").ok()),
             network,
             streams,
             report,
@@ -380,6 +390,7 @@ impl Driver for Term {
             every: setting.checkpoints.and_then(|it| it.every),
             has_data: self.warden.folder.is_some(),
             builds: self.warden.folder.as_ref().map(|folder| folder.label.builds()),
+            kernel: self.warden.kernel,
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             wishes: Wishes {
                 folder: setting.data.as_ref().filter(|it| it.resume).map(|it| &*it.path),
@@ -395,7 +406,7 @@ impl Driver for Term {
     }
 
     fn host(&self, peer: Peer) -> &str {
-        &self.warden.setting.cluster.hosts[usize::from(peer.machine)].name
+        &self.warden.setting.machine(peer.machine).name
     }
 
     fn read_output_file(&self, bytes: std::ops::Range<u64>) -> Option<Vec<u8>> {
@@ -451,6 +462,33 @@ impl Driver for Term {
                     "restart {number}: {cause}; going back to {whither}, on {machines} machines"
                 ));
             }
+            Remark::Regrouped(cost) => {
+                let Incarnation { number, members, changes, .. } = &*self.incarnation;
+                let tell = |peers: &[Peer], deed| {
+                    let hosts = Vec::from_iter(peers.iter().map(|&it| self.host(it))).join(", ");
+                    (!peers.is_empty())
+                        .then(|| format!("{hosts} {} {deed}; ", if peers.len() > 1 { "have" } else { "has" }))
+                };
+                let refusal = changes
+                    .refusal
+                    .as_ref()
+                    .map(|it| format!("the machines stay as they were, since {}; ", it.1));
+                let news = String::from_iter(
+                    [tell(&changes.left, "left"), tell(&changes.joined, "joined"), refusal]
+                        .into_iter()
+                        .flatten(),
+                );
+                say(format_args!(
+                    "restart {number}: {news}going on from checkpoint {}, on {} machines",
+                    cost.count,
+                    members.len()
+                ));
+            }
+            Remark::Straggler { machine, percent, is_drained } => say(format_args!(
+                "{} holds the job back: its workers get {percent}% of the processor time that they could use{}",
+                self.host(machine),
+                if is_drained { ", so it is drained" } else { "; see what else runs there" }
+            )),
             Remark::HadEnded(status) => say(format_args!(
                 "this job had already ended with {status}, so nothing is run; remove its --data to run it anew"
             )),

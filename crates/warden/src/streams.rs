@@ -44,6 +44,11 @@ pub enum Down {
     Shun(u16),
     /// This machine, which the job has started without, has answered after all.
     Admit(u16),
+    /// Have your machine drained, or taken in, and answer with [`Up::Steered`].
+    Leave,
+    Join,
+    /// This host has taken the place of one that is gone.
+    Replace(u16, lockclock_launch::cluster::Host),
     /// Someone on the head's machine wants a picture of the job.
     Query,
     Beat,
@@ -70,6 +75,9 @@ pub enum Up {
     /// The answer to [`Down::Query`], as JSON. It is empty if this warden has none.
     Picture(ByteBuf),
     Beat,
+    Steered(lockclock_launch::steering::Answer),
+    /// This machine has left in good order, and is not to be started again unasked.
+    Dismissed,
     /// This file is to be removed when the job has ended.
     Stash(std::ffi::OsString),
     /// The machines of the last incarnation, whose last errors may still be on their way.

@@ -65,6 +65,7 @@ pub fn run(
     let (mut served, mut picture, mut shown_at_first) = (None, None, None);
     let shown = || warden.with(|state| state.logic.agreement.shown());
     nodes::listen_for_status(&warden)?;
+    super::steering::attend(&warden)?;
     warden.read_folder();
     let mut ending = loop {
         let next = warden.wait(Duration::MAX, |state| match state.logic.agreement.ending() {
@@ -99,11 +100,16 @@ pub fn run(
         } else {
             warden.with(|state| state.has_been_spare = true);
             warden.end_leftovers();
-            if streams == Streams::Own {
-                say("the job is running without this machine, and will take it in at its next restart");
+            if streams == Streams::Own && !warden.with(|state| state.logic.is_dismissed) {
+                say("the job is running without this machine, and will take it in once it can");
             }
         }
     };
+    let is_dismissed = warden.with(|state| state.logic.may_go() && !state.has_notice);
+    if is_dismissed && streams == Streams::Heads {
+        tell(&Up::Dismissed);
+    }
+    warden.wait(Duration::MAX, |state| (state.unanswered == 0).then_some(()));
     if ending.reason.is_some() {
         warden.end_leftovers();
     }
@@ -137,6 +143,8 @@ pub fn run(
         if warden.with(|state| state.logic.agreement.has_given_up()) {
             super::extended::move_to_ends();
         }
+    } else if is_dismissed {
+        std::process::exit(0);
     } else if has_left {
         anyhow::bail!(ending.reason.unwrap_or_default());
     } else if let Some(term) = warden.term() {
@@ -256,7 +264,7 @@ fn adjourn(warden: &Arc<Warden>) {
 fn leave_as_spare(warden: &Warden) {
     let reason = Some("a machine that is only a spare has had SIGTERM, so it leaves the job".into());
     warden.with(|state| {
-        if state.asked_to_stop.is_none() {
+        if state.asked_to_stop.is_none() && !state.logic.is_dismissed {
             state.logic.agreement.give_up(Ending { status: Interrupted(SIGTERM).status(), reason });
         }
     });
@@ -288,6 +296,9 @@ fn obey_head(warden: &Arc<Warden>) {
                     threads::spawn(move || warden.term().inspect(|term| term.cut_output(shown, true)));
                 }
                 Down::Signal(signal) => super::user_signals::add(signal),
+                Down::Leave => super::steering::obey(&warden, false),
+                Down::Join => super::steering::obey(&warden, true),
+                Down::Replace(machine, host) => warden.setting.replacements.insert(machine, host),
                 Down::Query => describe(state),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),
                 Down::Admit(machine) => state.logic.agreement.note_late(machine),
@@ -376,7 +387,7 @@ fn wait_while_disk_hangs(warden: &Warden) {
     let patience = MIN_DISK_PATIENCE.max(warden.network.timeout.saturating_mul(DISK_TIMEOUTS));
     let hangs = || warden.folder.as_ref().is_some_and(|folder| folder.writes.stall() > patience);
     if hangs() {
-        let host = &warden.setting.cluster.hosts[usize::from(warden.me.machine)].name;
+        let host = &warden.setting.machine(warden.me.machine).name;
         say(format_args!("the disk of --data on {host} does not answer, so that machine leaves the job"));
     }
     while hangs() {
@@ -399,8 +410,7 @@ fn beat(warden: &Warden) {
     let network = &warden.network;
     let (mut outage, mut has_remarked) = (Outage::new(), false);
     let names = |machines: Vec<u16>| {
-        let hosts = &warden.setting.cluster.hosts;
-        Vec::from_iter(machines.into_iter().map(|it| &*hosts[usize::from(it)].name)).join(", ")
+        Vec::from_iter(machines.into_iter().map(|it| &*warden.setting.machine(it).name)).join(", ")
     };
     // The incarnation after which it has last told of a wait for other machines.
     let mut told = None;

@@ -152,7 +152,7 @@ fn a_login_that_hangs_is_named_under_restart() {
 }
 
 #[test]
-fn a_machine_whose_login_is_slow_becomes_a_spare() {
+fn a_machine_whose_login_is_slow_is_taken_in() {
     for host in ["127.0.0.1", "127.0.0.3"] {
         let sandbox = Sandbox::new();
         sandbox.compile("tests/programs/patient.c", &[]);
@@ -171,11 +171,7 @@ fn a_machine_whose_login_is_slow_becomes_a_spare() {
         await_words("ready");
         fs::write(sandbox.path("login"), "").unwrap();
         await_words("waits as a spare");
-        // The others may have yet to hear it.
-        for restart in (1..).take_while(|_| !job.stderr().contains("on 3 machines")) {
-            signal(node_after_checkpoints(), Signal::KILL);
-            await_words(&format!("restart {restart}:"));
-        }
+        await_words(&format!("{host} has joined; going on from checkpoint"));
         signal(parent(node_after_checkpoints()), Signal::KILL);
         await_words("was lost");
         stop(&sandbox);
@@ -306,7 +302,7 @@ fn a_job_with_data_goes_on_when_one_machine_shuts_down() {
         job.eventually("the job's verdict", || job.stderr().contains(" checkpoint 1").then_some(()));
         stop(&sandbox);
         let finished = job.finish();
-        assert!(finished.stderr.contains("was lost; going back to checkpoint 1"), "{finished:?}");
+        assert!(finished.stderr.contains("has left; going on from checkpoint 1"), "{finished:?}");
         assert_eq!(finished.success(), "begun\ndone\n");
     }
 }

@@ -238,3 +238,43 @@ fn the_hosts_of_a_pbs_or_lsf_job_are_used() {
         assert_eq!(finished.success(), "total 80\n");
     }
 }
+
+/// Stands between the client and the server. As a jump host does, it turns connections away while ten have yet to log in.
+const JUMP_HOST: &str = r#"
+touch "logins/$1"
+[ "$(ls logins | wc -l)" -le 10 ] || exit 1
+sleep "$3"
+rm "logins/$1"
+exec 3<> "/dev/tcp/127.0.0.1/$2"
+cat <&3 &
+cat >&3
+kill $!
+"#;
+
+#[test]
+fn many_hosts_are_started_through_a_jump_host() {
+    let Some(site) = Site::new() else { return };
+    fs::write(site.sandbox.path("jump"), JUMP_HOST).unwrap();
+    site.shell("mkdir logins; echo 'ProxyCommand bash jump %h %p 1' >> ssh/config").finish().success();
+    for mode in ["stop", "restart"] {
+        let options = format!("--hosts 127.0.0.[1-14] --on-failure {mode} --failure-timeout 60s");
+        let finished = site.run(&format!("{options} --ranks 14 -- ./counter 20")).finish();
+        assert_eq!(finished.stderr, "");
+        assert_eq!(finished.success(), "total 280\n");
+    }
+}
+
+#[test]
+fn logins_that_are_all_slow_are_waited_for() {
+    let Some(site) = Site::new() else { return };
+    let options = "PermitLocalCommand yes\nLocalCommand until [ -e login ]; do sleep 0.1; done";
+    site.shell(&format!("echo '{options}' >> ssh/config")).finish().success();
+    let jobs = ["stop", "restart"].map(|mode| {
+        site.run(&format!("{HOSTS} --on-failure {mode} --failure-timeout 60s --ranks 4 -- ./counter 20"))
+    });
+    for job in &jobs {
+        job.eventually("a remark", || job.stderr().contains("still logging in to").then_some(()));
+    }
+    fs::write(site.sandbox.path("login"), "").unwrap();
+    assert_eq!(jobs.map(|it| it.finish().success()), ["total 80\n"; 2]);
+}

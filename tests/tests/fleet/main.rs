@@ -1,4 +1,6 @@
 //! `--on-failure restart` on a cluster that changes: racks fail, and machines leave and come.
 
+mod changes;
+mod losses;
 mod racks;
 mod support;

@@ -1,6 +1,6 @@
 //! A job that runs until it is told to end, and whose output and files are then compared with a native run's.
 
-use lockclock_tests::{Finished, Running, Sandbox, Signal, signal};
+use lockclock_tests::{Finished, Running, Sandbox, Signal, repository, signal};
 use serde_json::Value;
 use std::fs;
 use std::io::Write;
@@ -25,6 +25,9 @@ impl Fleet {
         );
         sandbox.shell(&native).finish().success();
         let run = format!("../lockclock run --name {} {RESTART} {options}", sandbox.job_name());
+        fs::copy(repository().join("tests/scripts/remote_shell.sh"), sandbox.path("remote_shell.sh"))
+            .unwrap();
+        let run = format!("env LOCKCLOCK_SSH='env -C .. bash remote_shell.sh' {run}");
         let job = sandbox.shell(&format!("cd cluster; exec {run} -- ../unwary {STEPS} < ../input > output"));
         let input = fs::File::options().write(true).open(sandbox.path("input")).unwrap();
         Self { job, sandbox, input, lines: 0 }
@@ -56,6 +59,11 @@ impl Fleet {
         await_status(&self.sandbox, &self.job, is_so)
     }
 
+    /// Runs `drain` or `add` for the machine whose address ends in this number.
+    pub fn steer(&self, verb: &str, host: u8) -> Finished {
+        self.sandbox.run(&format!("{verb} --name {} 127.0.0.{host}", self.sandbox.job_name()))
+    }
+
     /// Gives what the job has said.
     pub fn finish(mut self) -> String {
         self.feed(STEPS - self.lines);
@@ -76,6 +84,15 @@ pub fn await_status(sandbox: &Sandbox, job: &Running, is_so: impl Fn(&Value) -> 
 
 pub fn nodes(status: &Value) -> &[Value] {
     status["nodes"].as_array().unwrap()
+}
+
+/// The last numbers of the members' addresses, in order, each with its count of workers.
+pub fn members(status: &Value) -> Vec<(u8, usize)> {
+    let member = |node: &Value| {
+        let host = node["host"].as_str().unwrap().rsplit('.').next().unwrap().parse().unwrap();
+        (host, node["workers"].as_array().unwrap().len())
+    };
+    Vec::from_iter(std::collections::BTreeSet::from_iter(nodes(status).iter().map(member)))
 }
 
 /// The process of the warden whose machine's address ends in this number.

@@ -9,7 +9,7 @@ mod program;
 
 use lockclock_launch::cluster::{Cluster, Role};
 use lockclock_launch::nodes::relay::GREETING;
-use lockclock_launch::nodes::ssh;
+use lockclock_launch::nodes::{logins, ssh};
 use lockclock_launch::options::{self, Consistency};
 use lockclock_launch::setting::FIRST_PORTS;
 use lockclock_launch::terminal::FAILED;
@@ -132,11 +132,16 @@ struct Examined {
 }
 
 impl Examined {
-    fn admit(name: &str, address: SocketAddr) -> anyhow::Result<Self> {
+    fn admit(machine: u16, name: &str, address: SocketAddr) -> anyhow::Result<Self> {
+        let login = logins::begin(machine, name);
         let mut ssh = ssh::start(name, "examine", ssh::patience(Duration::ZERO))?;
         let stdout = ssh.stdout.take().expect("it is a pipe");
         let (sender, answers) = mpsc::channel();
-        threads::spawn(move || ssh::messages(stdout).try_for_each(|findings| sender.send(findings)).is_ok());
+        threads::spawn(move || {
+            let mut said = ssh::messages(stdout);
+            drop(login);
+            said.try_for_each(|findings| sender.send(findings)).is_ok()
+        });
         Ok(Self { name: name.into(), address, ssh, answers, findings: Vec::new() })
     }
 
@@ -172,9 +177,10 @@ impl DoctorOptions {
             return Ok(conclude(&[("this machine".into(), findings)]));
         };
         let cluster = Cluster::of_hosts(list, Role::Head)?;
-        let places = cluster.hosts.iter().zip(cluster.addresses(1, port)?);
+        logins::expect(&Vec::from_iter(cluster.hosts.iter().map(|it| &*it.name)));
+        let places = (0..).zip(&cluster.hosts).zip(cluster.addresses(1, port)?);
         let mut patients = places
-            .map(|(host, address)| Examined::admit(&host.name, address))
+            .map(|((machine, host), address)| Examined::admit(machine, &host.name, address))
             .collect::<Result<Vec<_>, _>>()?;
         patients
             .iter_mut()

@@ -6,6 +6,7 @@ pub mod guard;
 pub mod layout;
 pub mod leftovers;
 pub mod local;
+pub mod logins;
 pub mod output;
 mod pieces;
 mod pipes;

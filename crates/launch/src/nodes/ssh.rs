@@ -1,6 +1,8 @@
 //! Nodes on other machines, each machine's behind one ssh connection to a relay.
 
 use super::local::raise_descriptor_limit;
+pub use super::logins::PATIENCE;
+use super::logins::{self, Login, SHELL_VARIABLE, shell};
 use super::output::Style;
 use super::relay::{Down, GREETING, Input, Start, Up};
 use super::sink::Sink;
@@ -26,7 +28,7 @@ use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStderr, ChildStdout, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,8 +38,6 @@ use std::time::Duration;
 use std::{env, fs};
 use tracing::debug;
 
-/// Names another remote shell, with any options of its own.
-const SHELL_VARIABLE: &str = "LOCKCLOCK_SSH";
 /// No prompts, which 256 connections cannot share, and no endless wait for a machine that is gone. A connection ends with
 /// its job, so no other session may travel through it. It can still travel through one that the user has opened.
 const SSH_OPTIONS: [&str; 4] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oControlMaster=no"];
@@ -45,8 +45,6 @@ const SSH_OPTIONS: [&str; 4] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10", 
 const PROBE_GAP_S: u64 = 15;
 /// By so much a connection outlasts the failure timeout, since TCP is slow to find that a long cut has healed.
 const CUT_MARGIN: Duration = Duration::from_secs(30);
-/// How long to wait for the next machine to answer. It is just longer than ssh itself tries.
-pub const PATIENCE: Duration = Duration::from_secs(12);
 /// Messages waiting for one machine. Beyond that, orders to it are dropped.
 const MAX_QUEUED: usize = 4096;
 /// The most input that is on its way at once.
@@ -77,11 +75,9 @@ fn start_with(
     on_sigterm: libc::sighandler_t,
 ) -> anyhow::Result<Child> {
     anyhow::ensure!(!host.starts_with('-'), "{host} is no host name");
-    let shell = env::var(SHELL_VARIABLE).unwrap_or_default();
-    let mut words = shell.split_whitespace();
-    let mut command = Command::new(words.next().unwrap_or("ssh"));
+    let mut command = shell();
     let probes = patience.as_secs().div_ceil(PROBE_GAP_S).min(i32::MAX as u64);
-    command.args(words).args(SSH_OPTIONS);
+    command.args(SSH_OPTIONS);
     command.args([format!("-oServerAliveInterval={PROBE_GAP_S}"), format!("-oServerAliveCountMax={probes}")]);
     let version = OsString::from(format!("--started-by={}", Version::own()));
     command
@@ -176,7 +172,7 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// Connects to all machines at once.
+    /// Connects to all machines.
     pub(super) fn start(
         setting: &Setting,
         environment: Vec<(OsString, OsString)>,
@@ -189,7 +185,9 @@ impl Remote {
             Self { connections: Vec::new(), nodes_per_host, patience, audience, spares_children: false };
         let (surroundings, has_readable_input) = (Surroundings::own(environment)?, stdin::is_readable());
         let (input_taken, may_send_input) = mpsc::channel();
+        logins::expect(&Vec::from_iter(setting.cluster.hosts.iter().map(|it| &*it.name)));
         for (machine, host) in (0..).zip(&setting.cluster.hosts) {
+            let login = logins::begin(machine, &host.name);
             let mut ssh = start(&host.name, "relay", patience)?;
             let pipes = ssh.stdin.take().zip(ssh.stdout.take()).zip(ssh.stderr.take());
             let ((mut stdin, stdout), stderr) = pipes.expect("all three are pipes");
@@ -218,7 +216,7 @@ impl Remote {
                 outbox: outbox.clone(),
                 is_closed: is_closed.clone(),
             };
-            let reader = threads::spawn(move || listener.listen(stdout, stderr));
+            let reader = threads::spawn(move || listener.listen(stdout, stderr, login));
             remote.connections.push(Connection { ssh, outbox, reader, is_closed });
         }
         if has_readable_input {
@@ -272,10 +270,17 @@ struct Listener {
 
 impl Listener {
     /// Gives the connection, if the output of children follows on it.
-    fn listen(self, mut stdout: ChildStdout, stderr: ChildStderr) -> Option<ChildStdout> {
+    fn listen(
+        self,
+        mut stdout: ChildStdout,
+        stderr: ChildStderr,
+        login: Option<Login>,
+    ) -> Option<ChildStdout> {
         let complaints = threads::spawn(|| io::read_to_string(stderr).unwrap_or_default());
         let (mut heard, mut left) = (false, None);
-        for message in messages(&mut stdout) {
+        let said = messages(&mut stdout);
+        drop(login);
+        for message in said {
             heard = true;
             match message {
                 Up::News(slot, news) if self.slots.contains(&slot.0) => self.audience.hear(slot, news),
@@ -381,6 +386,9 @@ mod tests {
     fn a_shell_gives_a_quoted_word_back() {
         let word = r#"it's "a $HOME" `b` \ * ; !1"#;
         let script = ["printf %s".into(), quoted(word.as_ref())].join(OsStr::new(" "));
-        assert_eq!(Command::new("sh").arg("-c").arg(script).output().unwrap().stdout, word.as_bytes());
+        assert_eq!(
+            std::process::Command::new("sh").arg("-c").arg(script).output().unwrap().stdout,
+            word.as_bytes()
+        );
     }
 }

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 /// The environment variable in which workers find the socket's name.
 pub const VARIABLE: &str = "LOCKCLOCK_STATUS";
+const KIND: &str = "lockclock";
 /// How long either end waits for the other, which may be stopped.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -34,8 +35,13 @@ fn may_ask(stream: &UnixStream) -> bool {
 
 /// Starts to hand each asker to `accept`, and gives the socket's name.
 pub fn listen(job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Result<String> {
+    listen_as(KIND, job, accept)
+}
+
+/// The same for a socket of any `kind`.
+pub fn listen_as(kind: &str, job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Result<String> {
     let (user, salt) = (geteuid().as_raw(), u64::from_le_bytes(random()));
-    let name = format!("lockclock/{user}/{}/{salt:016x}", label(job));
+    let name = format!("{kind}/{user}/{}/{salt:016x}", label(job));
     let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
     threads::spawn(move || listener.incoming().flatten().filter(may_ask).for_each(accept));
     Ok(name)
@@ -132,10 +138,15 @@ fn write_to_all(askers: &[UnixStream], json: &[u8], limit: impl Fn(&UnixStream) 
 
 /// The sockets of this user's launchers on this machine, or those of one job. Root sees everybody's.
 pub fn find(job: Option<&str>) -> io::Result<BTreeSet<String>> {
+    find_as(KIND, job)
+}
+
+/// The same for sockets of any `kind`.
+pub fn find_as(kind: &str, job: Option<&str>) -> io::Result<BTreeSet<String>> {
     let table = std::fs::read("/proc/net/unix")?;
     let (user, label) = (geteuid(), job.map(label));
     let wanted = |name: &&str| match name.split('/').collect::<Vec<_>>()[..] {
-        ["lockclock", owner, job, _] => {
+        [its, owner, job, _] if its == kind => {
             (user.is_root() || owner == user.as_raw().to_string())
                 && label.as_ref().is_none_or(|label| label == job)
         }
@@ -164,6 +175,11 @@ fn connect_to(name: &str) -> Option<UnixStream> {
     Some(stream)
 }
 
+/// Nothing, if the launcher is gone, or is not that of the user whom the name claims.
+pub fn connect_to_owner(name: &str) -> Option<UnixStream> {
+    connect_to(name).filter(|it| peers_user(it).is_ok_and(|user| Some(user.as_raw()) == owner(name)))
+}
+
 /// A job is there, but has no picture to give.
 #[derive(Debug, thiserror::Error)]
 #[error("the job is running, but cannot say how it stands: it is starting, going back, paused or ending")]
@@ -171,10 +187,7 @@ pub struct Unsettled;
 
 /// The answer from one socket, unless its launcher is gone, or not its owner's.
 pub fn ask(name: &str) -> Option<Result<Picture, Unsettled>> {
-    let stream = connect_to(name)?;
-    if peers_user(&stream).ok()?.as_raw() != owner(name)? {
-        return None;
-    }
+    let stream = connect_to_owner(name)?;
     stream.set_read_timeout(Some(PATIENCE)).ok()?;
     Some(serde_json::from_reader(io::BufReader::new(stream)).map_err(|_| Unsettled))
 }

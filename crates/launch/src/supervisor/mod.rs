@@ -431,7 +431,7 @@ impl<'a> Supervisor<'a> {
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Signalled(signal) => self.pass_on(signal),
             Notice::Joined => super::record::note_formed(),
-            Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
+            Notice::Bound | Notice::Unbound { .. } | Notice::Finished | Notice::Exhausted => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }

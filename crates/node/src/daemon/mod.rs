@@ -19,7 +19,7 @@ use crate::source::Source;
 use crate::trace::Recorder;
 use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
-use lockclock_protocol::job::{Exit, Mode, Welcome};
+use lockclock_protocol::job::{Exit, Mode, Shortage, Welcome};
 use lockclock_protocol::node::{Event, Node, linger};
 use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
@@ -197,7 +197,10 @@ impl<'a> Daemon<'a> {
                 self.workers.send_signals();
             }
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
-            self.gauge.poll(turned).inspect(|&shortage| self.node.handle_shortage(shortage, turned));
+            self.gauge.poll(turned).inspect(|&shortage| match shortage {
+                Shortage::Fatal { .. } if self.plan.is_undersized => self.launcher.tell(Notice::Exhausted),
+                _ => self.node.handle_shortage(shortage, turned),
+            });
             if self.node.poll_timeout().is_some_and(|due| due <= turned) {
                 self.node.handle_timeout(turned);
             }

@@ -150,6 +150,16 @@ impl Agreement {
         }
     }
 
+    /// The last incarnation whose workers are known to have run.
+    pub fn running(&self) -> Option<u32> {
+        self.own.running
+    }
+
+    /// Notes that those of the current one do.
+    pub(super) fn note_running(&mut self) {
+        self.own.running = self.own.incarnation();
+    }
+
     /// The count of the bytes of output that may have been shown twice.
     pub(super) fn repeats(&mut self) -> &mut u64 {
         &mut self.own.repeats
@@ -183,6 +193,7 @@ impl Agreement {
         if beat.name.is_some() && self.current.is_some() {
             self.note_filtered(beat.shown, beat.filtered_at);
             self.own.repeats = self.own.repeats.max(beat.repeats);
+            self.own.running = self.own.running.max(beat.running);
             beat.ending.iter().for_each(|ending| self.end(ending.clone()));
         }
         if beat.name.is_some() && beat.name == self.own.name {
@@ -617,7 +628,7 @@ impl Agreement {
     }
 
     /// Those that have just been heard, the latest first.
-    fn spares(&self, now: Duration) -> Vec<Candidate<'_>> {
+    pub(super) fn spares(&self, now: Duration) -> Vec<Candidate<'_>> {
         let is_fresh =
             |(beat, came): &&(Beat, Duration)| beat.name == self.own.name && now < *came + self.timeout / 2;
         let mut fresh = Vec::from_iter(self.heard.values().filter(is_fresh));

@@ -51,6 +51,8 @@ pub struct Beat {
     pub(super) filtered_at: Option<Peer>,
     /// So many of those may have been shown twice.
     pub(super) repeats: u64,
+    /// The last incarnation whose workers are known to have run.
+    pub(super) running: Option<u32>,
     pub(super) ending: Option<Ending>,
     /// Raft's messages for the receiver.
     pub(super) election: Vec<ByteBuf>,

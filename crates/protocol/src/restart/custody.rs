@@ -74,6 +74,12 @@ impl Room {
         }
     }
 
+    /// It is not to run a share after all, and goes on holding that.
+    fn give_up(&mut self, bytes: u64) {
+        self.unused += i128::from(bytes);
+        self.left += i128::from(bytes);
+    }
+
     fn receive(&mut self, bytes: u64) {
         self.incoming += bytes;
         self.left -= i128::from(bytes);
@@ -128,13 +134,14 @@ impl Holders {
     }
 }
 
-/// One for each share, given the machines that saved them. Nothing, if some share is on none of these machines.
+/// One for each share, given the machines that saved them. The `newcomers` relieve the others. An error names those that are on none of these machines.
 pub(super) fn deal(
     machines: &[(Peer, Holding)],
     checkpoint: CheckpointId,
     savers: &[Peer],
     copies: usize,
-) -> Option<Vec<Keeping>> {
+    newcomers: &[Peer],
+) -> Result<Vec<Keeping>, Vec<usize>> {
     let peers = Vec::from_iter(machines.iter().map(|(peer, _)| *peer));
     let mut found = vec![(Size::default(), Vec::new()); savers.len()];
     for (peer, has) in machines {
@@ -143,11 +150,16 @@ pub(super) fn deal(
             found[index].1.push(*peer);
         }
     }
+    let missing = Vec::from_iter((0..found.len()).filter(|&index| found[index].1.is_empty()));
+    if !missing.is_empty() {
+        return Err(missing);
+    }
     let mut rooms: Rooms = machines.iter().map(|(peer, has)| (*peer, Room::of(has, checkpoint))).collect();
-    let runners = choose_runners(&peers, savers, &found, &mut rooms);
+    let mut runners = choose_runners(&peers, savers, &found, &mut rooms);
+    relieve(machines, newcomers, &found, &mut runners, &mut rooms);
     let mut shares = Vec::new();
     for ((Size { bytes, .. }, mut holders), runner) in found.iter().cloned().zip(runners) {
-        let source = *holders.first()?;
+        let source = holders[0];
         holders.extend(Some(runner).filter(|it| !holders.contains(it)));
         shares.push(Keeping { bytes, source, runner, lacking: Vec::new(), holders });
     }
@@ -158,7 +170,7 @@ pub(super) fn deal(
         let needy = BTreeSet::from_iter(share.holders.iter().copied().chain([share.runner]));
         share.lacking = needy.into_iter().filter(|it| !had.contains(it)).collect();
     }
-    Some(shares)
+    Ok(shares)
 }
 
 /// A share stays with the machine that saved it, if that has room. Each of the rest goes to a machine that has room and least to
@@ -195,6 +207,46 @@ fn choose_runners(
         }
     }
     places.into_iter().flatten().map(|place| peers[place]).collect()
+}
+
+/// Moves shares from the busiest machines to the newcomers, while that evens out their workers, and then their shares. `main` stays,
+/// and so do workers that may have files on their machine's own disks.
+fn relieve(
+    machines: &[(Peer, Holding)],
+    newcomers: &[Peer],
+    found: &[(Size, Vec<Peer>)],
+    runners: &mut [Peer],
+    rooms: &mut Rooms,
+) {
+    planted::bug!(NewcomerLeftIdle => return);
+    let bound = BTreeSet::from_iter(machines.iter().filter(|it| it.1.has_own_files).map(|it| it.0));
+    for moves_workers in [true, false] {
+        let weight = |index: usize| if moves_workers { found[index].0.workers } else { 1 };
+        let mut loads = BTreeMap::from_iter(machines.iter().map(|it| (it.0, 0)));
+        runners
+            .iter()
+            .enumerate()
+            .for_each(|(index, runner)| *loads.entry(*runner).or_default() += weight(index));
+        let mut takers = Vec::from_iter(newcomers.iter().copied().filter(|it| loads.contains_key(it)));
+        while let Some(taker) = takers.iter().copied().min_by_key(|it| loads[it]) {
+            let may_move = |&index: &usize| {
+                let ((size, holders), giver) = (&found[index], runners[index]);
+                (size.workers > 0) == moves_workers
+                    && loads[&giver] >= loads[&taker] + 2 * weight(index)
+                    && holders.contains(&giver)
+                    && !(moves_workers && bound.contains(&giver) && giver.disks != taker.disks)
+                    && rooms[&taker].can_run(size.bytes, holders.contains(&taker))
+            };
+            let Some(index) = (1..found.len()).filter(may_move).max_by_key(|&it| loads[&runners[it]]) else {
+                takers.retain(|&it| it != taker);
+                continue;
+            };
+            let ((size, holders), giver) = (&found[index], std::mem::replace(&mut runners[index], taker));
+            rooms.get_mut(&giver).expect("each has one").give_up(size.bytes);
+            rooms.get_mut(&taker).expect("each has one").run(size.bytes, holders.contains(&taker));
+            loads.extend([(giver, loads[&giver] - weight(index)), (taker, loads[&taker] + weight(index))]);
+        }
+    }
 }
 
 /// A job may resume with its machines in another order, and its workers may have files on their own disks. So a machine is
@@ -274,7 +326,7 @@ mod tests {
             let holding = Holding { room: Some(room * BYTES), ..Holding::default() };
             machines.push((Peer { machine: 5, ..Peer::default() }, holding));
         }
-        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2).unwrap()
+        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2, &[]).unwrap()
     }
 
     #[test]

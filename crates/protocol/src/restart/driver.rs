@@ -4,7 +4,7 @@
 #![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
 
 use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, Note, Peer};
-use super::{LocalCheckpoint, Reach, Record, Report, Share, ShareId, State};
+use super::{Intent, LocalCheckpoint, Reach, Record, Report, Share, ShareId, Shares, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::sync::Arc;
@@ -56,6 +56,8 @@ pub struct Rules<'a> {
     pub has_data: bool,
     /// If so, a hash of the builds of lockclock and the program with which this machine labels its folder.
     pub builds: Option<[u8; 32]>,
+    /// The same for all machines that share their cores.
+    pub kernel: u64,
     /// Whether it has `--resume`.
     pub is_resuming: bool,
     /// If so, what the user has said besides.
@@ -95,6 +97,17 @@ impl Rules<'_> {
 pub enum Remark<'a> {
     /// The job goes back, for this cause, to the checkpoint that had this cost.
     Restart(&'a str, Cost),
+    /// It goes on from that checkpoint, with the incarnation's [changes](super::Changes).
+    Regrouped(Cost),
+    /// A machine's workers get little of the processor time that they could use.
+    Straggler {
+        /// Which.
+        machine: Peer,
+        /// How little.
+        percent: u8,
+        /// Whether it is made to leave.
+        is_drained: bool,
+    },
     /// The job that is resumed had ended, with this status.
     HadEnded(i32),
     /// There is no room for all the copies of that checkpoint.
@@ -229,6 +242,16 @@ pub trait Driver {
         let _ = self.change(|state| state.fail(self.incarnation().number, cause));
     }
 
+    /// For what keeps the incarnation from beginning. Takes its changes of members back, or else ends the job for this `reason`.
+    fn refuse(&self, what: String, reason: impl FnOnce(String) -> String) -> Over {
+        planted::bug!(RefusalEndsJob => return self.stop(reason(what)));
+        if !self.incarnation().changes.can_be_recalled() {
+            return self.stop(reason(what));
+        }
+        let (Ok(()) | Err(Over)) = self.change(|state| state.end_with(Intent::Recall(what.clone()), what));
+        Over
+    }
+
     /// Ends the job, which cannot be carried on.
     fn stop(&self, reason: String) -> Over {
         let _ = self.change(|state| state.agreement.end(Ending::failed(reason)));
@@ -253,7 +276,13 @@ pub trait Host {
     /// Fails if the files that fall to this machine cannot be put back without loss. Every member has inspected.
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure>;
 
-    /// The bytes that this machine has to spare.
+    /// Reads a share from any other machine's folder of `--data` that can be seen from here.
+    fn salvage(&self, id: ShareId, found: &mut Shares);
+
+    /// The bytes of memory that this machine has.
+    fn size(&self) -> u64;
+
+    /// The bytes that it has to spare.
     fn room(&self) -> u64;
 
     /// Says so if it has no room for so many more bytes.

@@ -11,6 +11,8 @@
 
 mod exposure;
 mod output;
+mod regroup;
+mod salvage;
 
 use super::cut::{deal_pages, is_consistent};
 use super::succession::NO_CHECKPOINT;
@@ -69,12 +71,22 @@ struct Initiator<'a, D> {
     attempts: u32,
     early: exposure::Early,
     warnings: BTreeSet<String>,
+    stragglers: super::stragglers::Stragglers,
+    pause_patience: Duration,
 }
 
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
-    let (manifest, early, warnings) = Default::default();
-    let mut initiator = Initiator { term, manifest, attempts: 0, early, warnings };
+    let (manifest, early, warnings, stragglers) = Default::default();
+    let mut initiator = Initiator {
+        term,
+        manifest,
+        attempts: 0,
+        early,
+        warnings,
+        stragglers,
+        pause_patience: PAUSE_PATIENCE,
+    };
     initiator.begin().await?;
     initiator.run().await
 }
@@ -128,9 +140,11 @@ impl<D: Driver> Initiator<'_, D> {
     /// Has the workers run from where the incarnation begins.
     async fn begin(&mut self) -> Result<(), Over> {
         let (term, incarnation, cause) = (self.term, self.term.incarnation(), self.cause());
-        let stop = |what: String| match incarnation.number {
-            0 => term.stop(what),
-            _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
+        let stop = |what| {
+            term.refuse(what, |what| match incarnation.number {
+                0 => what,
+                _ => format!("{cause}, and the job cannot go back to its checkpoint: {what}"),
+            })
         };
         let wishes = term.rules().wishes;
         if let Some(folder) = wishes.folder.filter(|_| incarnation.obstacle.as_deref() == Some(NO_CHECKPOINT))
@@ -140,9 +154,14 @@ impl<D: Driver> Initiator<'_, D> {
                 folder.display()
             )));
         }
-        incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
+        if let Some(what) = incarnation.obstacle.clone() {
+            let more =
+                if incarnation.missing.is_empty() { String::new() } else { self.salvage(&cause).await? };
+            return Err(stop(what + &more));
+        }
         let reports = self.ask(Order::Inspect).await?.map_err(stop)?;
         self.compare_builds(&reports).map_err(stop)?;
+        self.compare_machines(&reports).await?;
         let has_parted = reports.iter().any(|it| it.has_parted);
         let has_begun = reports.iter().any(|it| it.has_begun);
         let unmade = reports.into_iter().flat_map(|it| it.unmade);
@@ -168,6 +187,9 @@ impl<D: Driver> Initiator<'_, D> {
             verdict => _ = verdict.map_err(stop)?,
         }
         self.ask(Order::Recover).await?.map_err(stop)?;
+        if !incarnation.changes.leaving.is_empty() {
+            return self.end_for_changes(incarnation.changes.is_lossless);
+        }
         if incarnation.number > 0 {
             if self.manifest.ending.is_none() {
                 // Once the log has this, files are judged only by their pages. So the last look at their times and lengths comes first.
@@ -199,7 +221,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
             if matches!(order, Order::Go) && self.is_in_section()? {
-                term.say(Remark::Restart(&cause, self.manifest.cost));
+                self.tell_of_restart(&cause);
             }
             let Err(what) = self.ask(order).await? else { continue };
             if what == HAS_ENDED {
@@ -209,13 +231,13 @@ impl<D: Driver> Initiator<'_, D> {
             let (ending, is_last) = self.news()?;
             // No worker has run yet, so a SIGTERM has come from outside.
             if is_last || term.rules().has_data && ending.as_ref().is_some_and(is_terminated) {
-                return self.adjourn().await;
+                return self.adjourn(false).await;
             }
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
             return Err(stop(reason.unwrap_or(what)));
         }
         info!(incarnation = incarnation.number, "the workers run");
-        Ok(())
+        term.change(|state| state.agreement.note_running())
     }
 
     /// Folders that were written with different builds could never be resumed together, so none may be.
@@ -253,7 +275,7 @@ impl<D: Driver> Initiator<'_, D> {
         };
         match is_same {
             Some(is_same) => Ok(is_same),
-            None => self.adjourn().await.and(Err(Over)),
+            None => self.adjourn(false).await.and(Err(Over)),
         }
     }
 
@@ -264,6 +286,11 @@ impl<D: Driver> Initiator<'_, D> {
         self.term.change(|state| state.heritage.iter().any(has_section))
     }
 
+    fn tell_of_restart(&self, cause: &str) {
+        let (is_lossless, cost) = (self.term.incarnation().changes.is_lossless, self.manifest.cost);
+        self.term.say(if is_lossless { Remark::Regrouped(cost) } else { Remark::Restart(cause, cost) })
+    }
+
     fn announce(&self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
         match &manifest.ending {
@@ -271,7 +298,7 @@ impl<D: Driver> Initiator<'_, D> {
                 term.say(Remark::HadEnded(ending.status))
             }
             _ if self.is_in_section()? => {}
-            _ => term.say(Remark::Restart(cause, manifest.cost)),
+            _ => self.tell_of_restart(cause),
         }
         if term.incarnation().lacks_copies(rules.job.copies.into()) {
             term.say(Remark::FewerCopies);
@@ -284,14 +311,31 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, rules) = (self.term, self.term.rules());
         let (mut interval, begun) = (rules.every.unwrap_or(MIN_INTERVAL), term.now());
         loop {
-            let start = term.now();
-            let is_due = |state: &mut State| {
+            let (start, timeout) = (term.now(), rules.job.failure_timeout);
+            let is_wanted = |state: &mut State| {
                 let is_full = state.run.has_many_readings
                     || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
-            let is_urgent = self.rest(interval, is_due).await?;
-            self.gather_until(Duration::MAX, |state| !state.run.is_still || is_due(state)).await?;
+            let is_due = |state: &mut State| {
+                is_wanted(state)
+                    || !state.run.complaints.is_empty()
+                    || state.is_regrouping_due(timeout, term.now())
+            };
+            let is_urgent = loop {
+                let has_news = self.rest(interval.saturating_sub(term.now() - start), is_due).await?;
+                self.gather_until(Duration::MAX, |state| !state.run.is_still || is_due(state)).await?;
+                if term.change(is_wanted)? {
+                    break true;
+                }
+                let is_time = !has_news && !term.change(|state| state.run.is_still)?;
+                if self.must_regroup(is_time)? {
+                    self.regroup().await?;
+                }
+                if is_time {
+                    break false;
+                }
+            };
             match self.news()? {
                 (Some(ending), _) => return self.finish(ending).await,
                 (None, true) => return self.take_last_checkpoint().await,
@@ -334,10 +378,10 @@ impl<D: Driver> Initiator<'_, D> {
             }
             if what.ends_with(HAS_SEEN_SIGTERM) || term.now() - start > ADJOURNING_PATIENCE {
                 self.warn(what);
-                break;
+                return self.adjourn(false).await;
             }
         }
-        self.adjourn().await
+        self.adjourn(true).await
     }
 
     /// What the first checkpoint would cost now.
@@ -355,6 +399,9 @@ impl<D: Driver> Initiator<'_, D> {
     async fn let_out(&self) -> Result<Option<u64>, Over> {
         let (term, output, output_offset) =
             (self.term, self.manifest.due_output(), self.manifest.output_offset);
+        if self.manifest.footprint.owes_output() {
+            return Ok(None);
+        }
         // The count on disk may have been lost with the machine that showed what came before.
         term.change(|state| state.agreement.note_shown(output_offset))?;
         let rest = unshown(output, output_offset, term.change(|state| state.agreement.shown())?);
@@ -406,7 +453,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
-        let mut kept = self.manifest.output.to_vec();
+        let (mut kept, footprint, count) = (self.manifest.output.to_vec(), self.manifest.footprint, output);
         self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
         let waits = self.term.rules().needs_whole_lines && manifest.ending.is_none();
         let (unfinished, output) = (if waits { unfinished(&kept) } else { 0 }, Arc::new(kept.into()));
@@ -418,6 +465,10 @@ impl<D: Driver> Initiator<'_, D> {
         self.term.change(|state| rewrites.extend(state.run.rewrites.extract_if(.., is_covered)))?;
         let manifest = Manifest { rewrites: Arc::new(rewrites), ..manifest };
         self.manifest = Manifest { input, output, unfinished, output_offset, output_file, ..manifest };
+        let extend = |state: &mut State| {
+            footprint.extend(&state.heritage.as_ref().expect("it has one").undo, &self.manifest, count)
+        };
+        self.manifest.footprint = self.term.change(extend)?.map_err(|why| self.term.stop(why))?;
         self.manifest.note_output();
         self.manifest.filtered_at = self.term.change(|state| state.agreement.filtered_at())?;
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
@@ -443,10 +494,14 @@ impl<D: Driver> Initiator<'_, D> {
     /// The members that are shutting down, if no other has had SIGTERM by the time that it would, and the job can do without them.
     async fn leavers(&self) -> Result<Vec<Peer>, Over> {
         let (incarnation, copies) = (self.term.incarnation(), self.term.rules().job.copies);
+        let (layout, kept) = (incarnation.layout(copies.into()), incarnation.changes.refusal.as_ref());
         let must_stop = |state: &mut State| {
             let all = &state.run.terminations;
-            let are_too_many = !incarnation.can_spare(all.len(), copies.into());
-            (are_too_many || all.values().any(|&it| it == Termination::Command)).then_some(())
+            let is_leaving = |peer: &Peer| all.contains_key(peer);
+            let are_needed = 2 * all.len() >= incarnation.members.len()
+                || layout.iter().any(|holders| holders.iter().all(is_leaving))
+                || kept.is_some_and(|it| it.0.iter().any(is_leaving));
+            (are_needed || all.values().any(|&it| it == Termination::Command)).then_some(())
         };
         let must_stop = self.term.watch(SIGNALLING_TIME, must_stop).await?.is_some();
         let all = self.term.change(|state| state.run.terminations.clone())?;
@@ -455,8 +510,8 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Ends the job at its last checkpoint, or has it go back to that without the machines that are shutting down. What
-    /// the program has done or printed since then is void.
-    async fn adjourn(&self) -> Result<(), Over> {
+    /// the program has done or printed since then is void, unless it `is_lossless`, and there is none.
+    async fn adjourn(&self, is_lossless: bool) -> Result<(), Over> {
         if let Some(what) = self.close_log()? {
             let ending = Ending::failed(format!(
                 "stopped, and cannot be resumed: the program {what} since checkpoint {}, and no later one could be taken",
@@ -469,9 +524,9 @@ impl<D: Driver> Initiator<'_, D> {
             return self.stop_at_checkpoint("");
         }
         let _ = self.ask(Order::Part).await?;
-        // Their silence ends the incarnation.
-        leavers.iter().try_for_each(|&leaver| self.term.send(leaver, Note::Leave))?;
-        self.term.until(|_| None).await
+        let hosts = Vec::from_iter(leavers.iter().map(|&it| self.term.host(it))).join(", ");
+        let cause = format!("{hosts} had SIGTERM");
+        self.term.change(|state| state.part_with(leavers, is_lossless, cause)).and(Err(Over))
     }
 
     /// Ends a job that SIGTERM has stopped, and that can be resumed. Its last words begin with `why`.
@@ -506,7 +561,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
         // Even an exit with 0 may be the program's answer to the signal.
         if is_resumable && self.news()?.1 {
-            return self.adjourn().await;
+            return self.adjourn(false).await;
         }
         let signal = term.change(|state| state.heritage.as_ref()?.earlier_signal())?;
         if let Some(signal) = signal.filter(|_| is_resumable && ending.status != 0) {
@@ -612,7 +667,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     async fn pause(&mut self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
-        while self.term.now() - start < PAUSE_PATIENCE {
+        while self.term.now() - start < self.pause_patience {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;

@@ -48,11 +48,20 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let mut report = Report::default();
         let outcome = match self.term.until(|state| state.run.orders.pop_front()).await? {
             Order::Inspect => self.inspect(&mut report).await,
+            Order::Salvage => self.salvage().await,
+            Order::Rewind(start) => Ok(self.term.change(|state| state.rewind(*start))?),
             Order::Verify(unmade) => self.verify(&unmade).await,
             Order::Recover => self.recover().await,
             Order::Confirm => self.host.confirm(&self.heritage(Heritage::clone).await?),
             Order::Undo => self.host.undo(&self.heritage(Heritage::clone).await?, &mut report).await,
             Order::HandBack => self.host.hand_back(&self.heritage(Heritage::clone).await?),
+            Order::Excuse(small) => {
+                let (me, has_head) = (self.term.me(), self.term.rules().has_head);
+                Ok(self.term.change(|state| {
+                    state.run.is_undersized =
+                        small.contains(&me) && state.objection_to_leaving(me, has_head).is_none()
+                })?)
+            }
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
@@ -92,16 +101,34 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.term.until(|state| state.heritage.as_ref().map(&look)).await
     }
 
-    async fn inspect(&mut self, report: &mut Report) -> Result<(), Failure> {
+    async fn learn_heritage(&self) -> Result<Heritage, Over> {
         let (incarnation, heritage) = (self.term.incarnation(), self.heritage(Heritage::clone).await?);
         if incarnation.heirs[0] == self.term.me() && incarnation.number > 0 {
             self.term.broadcast(Note::Heritage(Box::new(heritage.clone())))?;
         }
+        Ok(heritage)
+    }
+
+    async fn salvage(&mut self) -> Result<(), Failure> {
+        self.learn_heritage().await?;
+        let (term, incarnation) = (self.term, self.term.incarnation());
+        for &index in incarnation.missing.iter().skip(term.place()).step_by(incarnation.members.len()) {
+            let (id, mut found) = ((incarnation.checkpoint, index), super::Shares::default());
+            self.host.salvage(id, &mut found);
+            let share = found.get(id).ok_or_else(|| Failure::Obstacle("no folder has it".into()))?;
+            term.change(|state| state.shares.insert(id, share))?;
+        }
+        Ok(())
+    }
+
+    async fn inspect(&mut self, report: &mut Report) -> Result<(), Failure> {
+        let heritage = self.learn_heritage().await?;
         self.host.inspect(&heritage)?;
         report.unmade = self.term.change(|state| state.unmade.iter().copied().collect())?;
         report.has_begun = self.term.change(|state| state.outlet.has_begun)?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
-        report.builds = self.term.rules().builds;
+        report.size = self.host.size();
+        (report.builds, report.kernel) = (self.term.rules().builds, self.term.rules().kernel);
         Ok(())
     }
 
@@ -121,7 +148,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         // They are on their way already, so this cannot wait for the other members' reports.
         self.host
             .afford(lacking().map(|(_, keeping)| keeping.bytes).sum())
-            .map_err(|what| term.stop(what))?;
+            .map_err(|what| term.refuse(what, |what| what))?;
         let mut sources = Vec::new();
         for (id, keeping) in shares().filter(|(_, keeping)| keeping.source == me) {
             let share = term.until(|state| state.shares.get(id)).await?;

@@ -4,6 +4,7 @@
 //! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`, `witness`), by a `beat` to
 //! their `audience`, and
 //! choose its machines (`selection`, `lapses`), its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
+//! Machines also leave and join in good order (`regrouping`), as `stragglers` are made to. If every copy of a part is lost, the job may `rewind`.
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
@@ -36,10 +37,13 @@ mod past;
 mod premises;
 mod ranking;
 mod reach;
+mod regrouping;
+mod rewind;
 mod rewrite;
 mod selection;
 mod shares;
 mod state;
+mod stragglers;
 mod succession;
 pub mod tally;
 #[cfg(test)]
@@ -71,9 +75,12 @@ pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
 pub use premises::Premises;
 pub use ranking::Ranking;
 pub use reach::Reach;
+pub use regrouping::{Changes, Draining, Intent};
+pub use rewind::Footprint;
 pub use rewrite::Rewrite;
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
+pub use stragglers::{PACE_GAP, STARVED};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use tree::{Delivery, Letter};
 pub use undo::{

@@ -42,8 +42,10 @@ pub enum Note {
     Taken,
     /// For the initiator: take a last checkpoint, for this reason. From it: the next is the last.
     Adjourn(Termination),
-    /// Your machine is shutting down, and the job is to go on without it.
-    Leave,
+    /// For the initiator: this member is to leave, and no work is to be lost.
+    Drain(Peer),
+    /// For the initiator: the sender's workers have lately had only so many percent of the processor time that they could use.
+    Starved(u8),
     /// The sender cannot write to `--data`.
     Unwritable,
     /// From the initiator: the name of the file that takes the job's output.
@@ -82,6 +84,10 @@ pub enum Termination {
 pub enum Order {
     /// Learn which checkpoint it is, and see that your folder is not another job's. Change nothing yet.
     Inspect,
+    /// Learn which checkpoint it is, and read your part of its missing shares from the lost machines' folders.
+    Salvage,
+    /// Give that checkpoint up for this, the job's start.
+    Rewind(Box<Heritage>),
     /// Withdraw the records of these calls, and see that your files can be put back. Change none yet.
     Verify(Vec<Attempt>),
     /// Get what you must hold of the checkpoint.
@@ -92,6 +98,8 @@ pub enum Order {
     Undo,
     /// Let other programs have those that wait under private names.
     HandBack,
+    /// These members are much smaller than most. One of them that runs out of memory is to leave.
+    Excuse(Vec<Peer>),
     /// Start your nodes, and load the checkpoint's pages.
     Launch,
     /// Bring back the checkpoint's workers.
@@ -137,6 +145,10 @@ pub struct Report {
     pub obstacle: Option<String>,
     /// As in [`Rules::builds`](super::Rules::builds).
     pub builds: Option<[u8; 32]>,
+    /// As in [`Rules::kernel`](super::Rules::kernel).
+    pub kernel: u64,
+    /// As in [`Host::size`](super::Host::size).
+    pub size: u64,
     /// Where its workers stand.
     pub census: Census,
     /// What they may have written since the last checkpoint.
@@ -204,6 +216,8 @@ pub struct Manifest {
     pub ending: Option<Ending>,
     /// If it ended badly in a job with `--data`: the checkpoint before, which is kept for `--resume`.
     pub fallback: Option<Box<Manifest>>,
+    /// What keeps the job from beginning again.
+    pub footprint: super::Footprint,
     /// What it cost.
     pub cost: Cost,
 }
@@ -216,7 +230,7 @@ impl Manifest {
 
     /// The part of its output that its commit lets out.
     pub fn due_output(&self) -> &[u8] {
-        &self.output[..self.output.len() - self.unfinished]
+        if self.footprint.owes_output() { &[] } else { &self.output[..self.output.len() - self.unfinished] }
     }
 
     /// What a job that resumes begins from. Output that the bad end had not yet shown still comes first.

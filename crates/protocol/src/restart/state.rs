@@ -12,11 +12,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-const IS_SHUTTING_DOWN: &str = "one machine has had SIGTERM and the others have not, so it leaves the job";
+const HAS_LEFT: &str = "a machine has left the job, which runs on without it";
 
 /// One warden's.
 pub struct State {
-    me: Peer,
+    pub(super) me: Peer,
     ranking: Ranking,
     /// Its side of the agreement.
     pub agreement: Agreement,
@@ -40,6 +40,10 @@ pub struct State {
     pub unmade: BTreeSet<Attempt>,
     /// Machines have left in good order, and no worker has been started since.
     pub has_parted: bool,
+    /// Whether it has left in good order, and waits only until the job runs without it.
+    pub is_dismissed: bool,
+    /// As in [`Holding`].
+    pub(super) is_urged: bool,
     /// What lasts for one incarnation.
     pub run: Run,
 }
@@ -101,6 +105,13 @@ pub struct Run {
     pub(super) output: Vec<u8>,
     /// At the initiator: the members that have asked for a last checkpoint, each with its latest reason.
     pub(super) terminations: BTreeMap<Peer, Termination>,
+    /// At the initiator: what calls for other members, and the [`Note::Starved`]s that it has yet to hear.
+    pub(super) calls: super::regrouping::Calls,
+    pub(super) complaints: Vec<(Peer, u8)>,
+    /// Whether this machine is to [leave](State::leave_at_once) if its memory runs out, where that would end the job.
+    pub is_undersized: bool,
+    /// For its vote.
+    pub(super) intent: Option<super::Intent>,
     /// The members that cannot write to `--data`.
     pub unwritable: BTreeSet<Peer>,
     /// At the initiator: no more changes to files are logged, and so none is made.
@@ -160,6 +171,8 @@ impl State {
             outlet: Outlet::default(),
             shown_at_first: None,
             has_parted: false,
+            is_dismissed: false,
+            is_urged: false,
         };
         saved.into_iter().for_each(|saved| state.adopt(saved));
         state
@@ -206,6 +219,9 @@ impl State {
     pub fn follow(&mut self, now: Duration) -> bool {
         let new = self.agreement.shared_current().filter(|current| Some(current.number) != self.number());
         let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
+        if self.may_go() {
+            self.agreement.give_up(Ending { status: 0, reason: Some(HAS_LEFT.into()) });
+        }
         self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
         is_new
     }
@@ -227,13 +243,28 @@ impl State {
             self.reserve = if incarnation.reserves.contains(&self.me) { given_up } else { None };
             self.shares.keep_only(incarnation.checkpoint);
         }
-        if checkpoint.is_none() {
-            planted::bug!(SpareForgetsShares => self.shares = Shares::default());
-            self.agreement.offer(Holding { shares: self.shares.sizes(), ..Holding::default() });
-        }
+        planted::bug!(SpareForgetsShares if checkpoint.is_none() => self.shares = Shares::default());
+        self.is_dismissed =
+            checkpoint.is_none() && (self.is_dismissed || incarnation.changes.dismissed.contains(&self.me));
         let is_over = is_resuming || checkpoint.is_none();
         let tree = Tree::new(self.me, &incarnation, self.ranking).unwrap_or_default();
         self.run = Run { incarnation: Some(incarnation), tree, is_over, ..Run::default() };
+        self.offer_if_spare();
+    }
+
+    pub(super) fn offer_if_spare(&mut self) {
+        if self.run.incarnation.as_ref().is_some_and(|it| it.place_of(self.me).is_none()) {
+            self.agreement.offer(Holding {
+                shares: self.shares.sizes(),
+                is_urged: self.is_urged,
+                ..Holding::default()
+            });
+        }
+    }
+
+    /// Gives its checkpoint up for the job's start.
+    pub(super) fn rewind(&mut self, start: Heritage) {
+        (self.heritage, self.reserve, self.shares) = (Some(start), None, Shares::default());
     }
 
     /// Makes the checkpoint that has been proposed the last, and drops what only the one before it needs.
@@ -271,6 +302,10 @@ impl State {
                 may_lack_records: self.run.may_lack_records,
                 shares: self.shares.sizes(),
                 room: Some(room),
+                has_own_files: manifest
+                    .is_some_and(|it| it.files.keys().any(|it| it.disks == Some(self.me.disks))),
+                intent: self.run.intent.clone(),
+                is_urged: false,
             };
             // Only now, since a disk that comes too late to vote may be another job's.
             self.agreement.note_shown(self.disk.as_ref().map_or(0, |disk| disk.shown));
@@ -379,9 +414,10 @@ impl State {
             }
             Note::Kept(origin) => self.note_kept(origin),
             Note::Adjourn(termination) => _ = self.run.terminations.insert(from, termination),
-            Note::Leave => {
-                self.agreement.give_up(Ending { status: 0, reason: Some(IS_SHUTTING_DOWN.into()) })
+            Note::Drain(member) => {
+                self.run.calls.leavers.extend(incarnation.place_of(member).map(|_| member))
             }
+            Note::Starved(percent) => self.run.complaints.push((from, percent)),
             Note::Unwritable => _ = self.run.unwritable.insert(from),
             Note::OutputFile(name) => self.run.output_file = Some(name),
             Note::Gather(how) => {

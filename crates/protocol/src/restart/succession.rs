@@ -1,7 +1,7 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
 use super::custody::{self, Holders, Keeping};
-use super::{Manifest, Size};
+use super::{Changes, Intent, Manifest, Size};
 use crate::WorkerId;
 use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,12 @@ pub struct Holding {
     pub shares: BTreeMap<ShareId, Size>,
     /// The bytes of memory that its machine has to spare beside those, if that is known.
     pub room: Option<u64>,
+    /// Whether the job has written files on its machine's own disks.
+    pub has_own_files: bool,
+    /// What it wants, if it has stopped for no failure.
+    pub intent: Option<Intent>,
+    /// Whether the user has asked for this spare to be taken in.
+    pub is_urged: bool,
 }
 
 impl Holding {
@@ -107,6 +113,10 @@ pub struct Incarnation {
     pub cause: String,
     /// Why the job cannot go on after all.
     pub obstacle: Option<String>,
+    /// If that is only the loss of some shares: which.
+    pub(super) missing: Vec<usize>,
+    /// Who has left or come in good order.
+    pub changes: Changes,
     pub(super) futile: u8,
 }
 
@@ -216,8 +226,15 @@ impl Incarnation {
     /// The next, on these machines. `latest` is what the best informed of a majority holds.
     pub(super) fn successor(&self, machines: &[(Peer, Holding)], latest: &Holding, copies: usize) -> Self {
         let checkpoint = latest.checkpoint;
+        let (changes, machines) = Changes::after(self, machines, latest);
+        let machines = &machines[..];
         let members: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
-        let silent = Vec::from_iter(self.members.iter().copied().filter(|it| !members.contains(it)));
+        let silent = Vec::from_iter(
+            self.members
+                .iter()
+                .copied()
+                .filter(|it| !members.contains(it) && !changes.dismissed.contains(it)),
+        );
         let mut drops = self.drops_since(latest);
         let is_futile = checkpoint == Some(self.checkpoint) && silent.iter().all(|it| drops.contains_key(it));
         silent.iter().for_each(|&peer| *drops.entry(peer).or_default() += 1);
@@ -226,7 +243,7 @@ impl Incarnation {
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
-        let shares = custody::deal(machines, checkpoint, &latest.savers, copies);
+        let shares = custody::deal(machines, checkpoint, &latest.savers, copies, &changes.joined);
         let origin = self.common_origin(machines);
         let mut next = Self {
             number: latest.era.max(self.number + 1),
@@ -235,6 +252,7 @@ impl Incarnation {
             checkpoint,
             silent,
             drops,
+            changes,
             futile: if is_futile { self.futile + 1 } else { 0 },
             ..Self::first(members)
         };
@@ -248,7 +266,11 @@ impl Incarnation {
                 next.obstacle = Some("every copy of a part of it is lost or damaged".into())
             }
             (true, _) if checkpoint == CheckpointId::default() => next.obstacle = Some(NO_CHECKPOINT.into()),
-            (false, Some(shares)) => (next.heirs, next.reserves, next.shares) = (heirs, reserves, shares),
+            (false, Ok(shares)) => (next.heirs, next.reserves, next.shares) = (heirs, reserves, shares),
+            (false, Err(missing)) if latest.era == 0 => {
+                (next.heirs, next.reserves, next.missing) = (heirs, reserves, missing);
+                next.obstacle = Some("every copy of a part of it is lost or damaged".into())
+            }
             _ => next.obstacle = Some("every copy of a part of it is lost or damaged".into()),
         }
         let mains = next.shares.first().map(|share| share.runner);

@@ -27,6 +27,10 @@ pub enum Blow {
     Boot(u16),
     /// These machines die for good.
     Crashes(Vec<u16>),
+    Drains(Vec<u16>),
+    Starve(u16),
+    /// This machine's memory runs out.
+    Exhaust(u16),
     /// A cut is over.
     Mend,
     Stall(Loss),
@@ -49,6 +53,8 @@ pub enum Harm {
     Cut,
     /// Its link loses packets, one way or both.
     Loss,
+    /// It is asked to leave in good order.
+    Drain,
     /// Every machine stops. It needs `--data`.
     Blackout,
     /// SIGTERM, which needs that too.
@@ -89,7 +95,7 @@ impl Moment {
 impl Aim {
     pub fn draw(has_data: bool, dice: &mut Dice) -> Self {
         use {Harm::*, Moment::*};
-        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Outage, Cut, Harm::Loss];
+        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Outage, Cut, Harm::Loss, Drain];
         harms.extend([Blackout, Blackout, Adjournment].into_iter().filter(|_| has_data));
         let mut moments = vec![Recovery, Recovery, Launch, Moment::Pause, Save, Store, Commit, Other];
         harms.retain(|_| dice.chance(50));
@@ -120,6 +126,9 @@ impl Fleet {
             Some(Twist::LoneCommit | Twist::SecondLoss | Twist::RackLoss | Twist::AfterReturn(_))
         ) {
             return;
+        }
+        if let Some(twist) = self.plan.twist.filter(|it| it.is_change()) {
+            return self.change_machines(twist, note);
         }
         let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
         if aim.moment.is_of_restart() && moment == Moment::Pause {
@@ -235,6 +244,13 @@ impl Fleet {
                 self.boot(machine);
             }
             Blow::Boot(_) => {}
+            Blow::Drains(machines) => {
+                let living =
+                    machines.into_iter().filter_map(|it| Some(self.wardens[usize::from(it)].as_ref()?.me));
+                Vec::from_iter(living).into_iter().for_each(|it| self.drain(it));
+            }
+            Blow::Exhaust(machine) => self.exhaust(machine),
+            Blow::Starve(count) => self.starve(count),
             Blow::Crashes(machines) => {
                 let living =
                     machines.into_iter().filter_map(|it| Some(self.wardens[usize::from(it)].as_ref()?.me));
@@ -304,6 +320,7 @@ impl Fleet {
                     culprits.extend(0..self.job().machines);
                 }
             }
+            Harm::Drain => self.drain(me),
             Harm::Blackout => self.black_out(),
             Harm::Adjournment => self.with(me, |state, _| {
                 tracing::info!("m{machine} is told to adjourn");

@@ -1,11 +1,11 @@
 //! The machines of a job that restarts: their wardens, disks and clocks, and the latest incarnation's world.
 
-use super::Plan;
 use super::faults::{Aim, Blow};
 use super::files::Files;
 use super::judge::Judge;
 use super::links::Link;
 use super::outages::Path;
+use super::{Fallback, Plan, Twist};
 use crate::world::Agenda;
 use crate::{Dice, Tally, World, trace};
 use lockclock_protocol::Machine;
@@ -41,6 +41,7 @@ pub struct Fleet {
     /// Bytes of output that the command which started the wardens has seen, if there is one.
     pub shown_by_head: u64,
     pub aim: Aim,
+    pub changes_of_machines: super::changes::Changes,
     pub judge: Judge,
     /// When the last fault ended, or the last world began.
     pub disturbed: Duration,
@@ -134,6 +135,7 @@ impl Fleet {
             disturbed: Duration::ZERO,
             has_waited: false,
             changes: 0,
+            changes_of_machines: Default::default(),
             tally: Tally::default(),
             plan,
             dice,
@@ -208,10 +210,14 @@ impl Fleet {
             return;
         }
         self.end_world();
+        self.check_changes(incarnation);
         let (mut setup, from) = (self.plan.setup.clone(), self.judge.go_back(incarnation, &self.files));
         setup.job = incarnation.job(&setup.job);
         self.tally.restarts += u64::from(from.is_some());
         let mut world = World::incarnate(setup, self.dice.fork(), (self.plan.program)(), from, self.now());
+        if self.plan.twist == Some(Twist::DoubleLoss(Fallback::Start)) {
+            world.mute();
+        }
         if self.plan.twists_the_end() {
             world.delay_word_of_end(2 * self.job().failure_timeout);
         }
@@ -331,6 +337,7 @@ impl Fleet {
             None => Tally { blocked: 1, ..Tally::default() },
             Some(Ending { status: 0, .. }) => {
                 assert!(!self.judge.has_repeated, "output has come twice, and the job ends with 0");
+                self.check_last_members();
                 self.judge.check_success(&self.files);
                 Tally { finished: 1, ..Tally::default() }
             }

@@ -9,6 +9,7 @@ use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
 use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage};
 use lockclock_protocol::restart::{HAS_ENDED, Host, LocalCheckpoint, Note, Over, Peer, Report, Share, Which};
+use lockclock_protocol::restart::{ShareId, Shares};
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -66,11 +67,31 @@ impl Host for Machinery {
     }
 
     fn verify(&mut self, _: &Heritage) -> Result<(), Failure> {
-        Ok(())
+        let lacks_first = self.term.incarnation().members.iter().all(|it| it.machine != 0);
+        match self.term.plan.twist {
+            Some(Twist::Indispensable) if lacks_first => {
+                Err(Failure::Obstacle("a file was on a lost machine's disk".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn salvage(&self, id: ShareId, found: &mut Shares) {
+        let fleet = &mut *self.term.fleet();
+        let is_shared = self.term.plan.twist == Some(Twist::DoubleLoss(super::Fallback::Disk));
+        if let Some(share) = fleet.disks.iter().filter(|_| is_shared).find_map(|disk| disk.shares.get(&id)) {
+            share.pieces(id, None).0.for_each(|piece| found.take(piece));
+        }
     }
 
     fn sync_files(&mut self) -> Result<(), Failure> {
         Ok(())
+    }
+
+    fn size(&self) -> u64 {
+        let is_small = self.term.me().machine == super::changes::SMALL
+            && self.term.fleet().plan.twist == Some(super::Twist::Undersized);
+        if is_small { 1 << 30 } else { 4 << 30 }
     }
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.
@@ -124,6 +145,8 @@ impl Host for Machinery {
     }
 
     fn go(&mut self) -> Result<(), Over> {
+        self.term.fleet().changes_of_machines.run_after =
+            Some(self.attempt.max(self.term.incarnation().attempt(0)));
         self.with(World::go)
     }
 

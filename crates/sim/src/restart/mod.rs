@@ -4,6 +4,7 @@
 //! incarnation, which is a [`World`](crate::World). A `fleet` of machines gives them what they ask of a driver (`term`) and of a `host`,
 //! and they share `files`. The `faults` and `outages` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
 
+mod changes;
 mod faults;
 mod files;
 mod fleet;
@@ -55,8 +56,49 @@ pub enum Twist {
     SecondLoss,
     /// One of twelve machines in four racks crashes. Once the job has gone back, so does a whole rack.
     RackLoss,
+    /// The first so many of five machines are drained at once.
+    Drain(u16),
+    /// The first of five is drained, and comes back.
+    Return,
+    /// It is drained, and proves to have files that the job needs.
+    Indispensable,
+    /// The last so many of five are starved.
+    Starved(u16),
+    /// The first of five is shut down, in a job with `--data`.
+    Shutdown,
+    /// The last of five is small, and runs out of memory.
+    Undersized,
+    /// The first two of five die together.
+    DoubleLoss(Fallback),
     /// One of three machines crashes and comes back as a spare. Then this harm comes to one of the two members.
     AfterReturn(Harm),
+}
+
+/// What is left to a job that loses every copy of a share.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fallback {
+    /// It has `--data`, on a disk that all can read.
+    Disk,
+    /// It has written nothing.
+    Start,
+    /// Neither.
+    None,
+}
+
+impl Twist {
+    /// Whether it is one of the [`changes`], which come with no other fault.
+    fn is_change(self) -> bool {
+        matches!(
+            self,
+            Self::Drain(_)
+                | Self::Return
+                | Self::Indispensable
+                | Self::Starved(_)
+                | Self::Shutdown
+                | Self::Undersized
+                | Self::DoubleLoss(_)
+        )
+    }
 }
 
 /// All that is fixed about a seed's job.
@@ -170,7 +212,7 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
     if twist == Some(Twist::KillAtEnd) {
         (job.machines, job.nodes_per_host, job.copies) = (2, 1, 2);
     }
-    if twist == Some(Twist::SecondLoss) {
+    if twist == Some(Twist::SecondLoss) || twist.is_some_and(Twist::is_change) {
         (job.machines, job.copies) = (5, 2);
     }
     if twist == Some(Twist::RackLoss) {
@@ -183,6 +225,16 @@ pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task)
         (job.machines, job.copies) = (3, 2);
     }
     let plan = Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice);
+    let plan = match twist {
+        Some(twist) if twist.is_change() => {
+            let (has_data, every) = (
+                matches!(twist, Twist::Shutdown | Twist::DoubleLoss(Fallback::Disk)),
+                plan.setup.job.failure_timeout / 2,
+            );
+            Plan { has_data, every, has_head: true, ..plan }
+        }
+        _ => plan,
+    };
     play(Plan { twist, ..plan }, dice)
 }
 
@@ -217,6 +269,7 @@ impl Run {
         loop {
             let woken = self.fleet.borrow_mut().step();
             woken.into_iter().for_each(|machine| self.poll(machine));
+            woken.into_iter().for_each(|machine| self.fleet.borrow_mut().let_go(machine));
             let fleet = self.fleet.borrow();
             if let Some(ending) =
                 woken.and_then(|machine| fleet.wardens[machine].as_ref()?.state.agreement.ending())

@@ -105,6 +105,7 @@ impl Driver for Term {
             every: Some(every),
             has_data,
             builds: None,
+            kernel: self.me.machine.into(),
             is_resuming: self.is_resuming,
             wishes: Wishes { print_from: self.print_from, ..Wishes::default() },
             has_head,
@@ -149,6 +150,8 @@ impl Driver for Term {
                 self.fleet().judge.allow_fewer_copies(&self.incarnation);
             }
             Remark::Restart(..)
+            | Remark::Regrouped(_)
+            | Remark::Straggler { .. }
             | Remark::HadEnded(_)
             | Remark::HasEarlier(_)
             | Remark::AwaitsInput

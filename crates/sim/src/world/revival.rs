@@ -59,6 +59,8 @@ pub(super) struct Ward {
     /// When the first node learned of the program's end, and for how long it is kept from telling the others.
     pub ended: Option<Duration>,
     pub delay_of_end: Duration,
+    /// Whether its workers print nothing.
+    pub is_mute: bool,
 }
 
 impl Moment {
@@ -133,7 +135,7 @@ impl World {
 
     /// Now and then has a worker write a line to standard output, and to a file of its own.
     pub(super) fn print(&mut self, id: WorkerId) {
-        if self.ward.is_some()
+        if self.ward.as_ref().is_some_and(|ward| !ward.is_mute)
             && self.processes[&id].pause.phase != Phase::Leaving
             && self.dice.chance(TALKATIVENESS)
         {

@@ -87,7 +87,12 @@ impl World {
         self.ward.iter_mut().for_each(|ward| ward.delay_of_end = time);
     }
 
-    /// Whether a packet is lost to that.
+    /// Has its workers write no output, and no file.
+    pub(crate) fn mute(&mut self) {
+        self.ward.iter_mut().for_each(|ward| ward.is_mute = true);
+    }
+
+    /// Whether a packet is lost to that delay.
     pub(super) fn is_muffled(&self, packet: &[u8]) -> bool {
         let until = self.ward.as_ref().and_then(|ward| Some(ward.ended? + ward.delay_of_end));
         Some(self.now()) < until && !is_control_packet(packet)

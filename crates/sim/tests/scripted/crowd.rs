@@ -397,6 +397,7 @@ impl Driver for Term {
 
     fn rules(&self) -> Rules<'_> {
         Rules {
+            kernel: 0,
             job: &self.0.common.job,
             every: Some(CHECKPOINT_GAP),
             has_data: false,
@@ -451,6 +452,12 @@ impl Driver for Term {
 struct Idle(Rc<Common>);
 
 impl Host for Idle {
+    fn salvage(&self, _: restart::ShareId, _: &mut restart::Shares) {}
+
+    fn size(&self) -> u64 {
+        0
+    }
+
     fn inspect(&mut self, _: &Heritage) -> Result<(), Failure> {
         Ok(())
     }

@@ -31,6 +31,7 @@ mod planted_bugs;
 mod promises;
 mod races;
 mod racks;
+mod regrouping;
 mod restarts;
 mod seats;
 mod sharing;

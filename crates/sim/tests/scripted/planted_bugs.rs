@@ -34,6 +34,7 @@ use crate::overwrites::*;
 use crate::promises::*;
 use crate::races::*;
 use crate::racks::*;
+use crate::regrouping::*;
 use crate::restarts::*;
 use crate::seats::*;
 use crate::sharing::*;
@@ -203,6 +204,14 @@ catches! {
     notes_take_short_cuts: NotesTakeShortCuts by nor_do_its_connections_when_every_machine_changes_a_file saying "connections for notes",
     kept_before_children_have: KeptBeforeChildrenHave by only_a_record_that_members_read_waits_for_all_of_them saying "has not waited",
     short_log_inherited: ShortLogInherited by a_member_that_a_record_has_not_reached_goes_back_by_a_holders_log saying "lacks a record",
+    hasty_leaver: LeaverTakesLastCopy by so_do_most_machines_though_they_have_every_copy_of_some_shares,
+    lost_work: WorkersRunOnAtRegrouping by a_drained_machine_leaves_at_once_and_no_work_is_lost saying "work is lost",
+    fatal_refusal: RefusalEndsJob by a_machine_that_the_job_cannot_do_without_stays saying "stopped without need",
+    waiting_spare: SpareLeftWaiting by a_machine_that_comes_back_is_given_work saying "the wrong machines",
+    idle_newcomer: NewcomerLeftIdle by a_machine_that_comes_back_is_given_work saying "runs nothing",
+    blamed_straggler: AnyStarvedMachineBlamed by one_starved_machine_is_drained_and_one_of_two_is_not saying "the wrong machines",
+    fatal_smallness: SmallMachineEndsJob by a_small_machine_that_runs_out_of_memory_leaves saying "by a small machine",
+    careless_rewind: RewindIgnoresFiles by a_job_that_loses_both_copies_goes_back_to_its_disks_or_its_start_if_it_can saying "is undone",
     crowded_runner: RunnersRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     crowded_spare: SparesRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",

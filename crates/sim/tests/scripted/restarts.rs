@@ -14,12 +14,12 @@ const ROUNDS: u64 = 20;
 const WHILE: Duration = Duration::from_millis(100);
 
 /// Each on a page of its own.
-fn word(index: u64) -> Address {
+pub fn word(index: u64) -> Address {
     Address(SHARED_BASE.0 + index * PAGE_SIZE as u64)
 }
 
 /// Has `main` and one thread each do their part of every round.
-fn pair(
+pub fn pair(
     t: Thread,
     main: impl AsyncFn(&Thread, u64) + 'static,
     other: impl AsyncFn(&Thread, u64) + 'static,

@@ -2,6 +2,7 @@
 
 use super::message::{Message, Outgoing};
 use anyhow::Context;
+use lockclock_launch::replacements::Replacements;
 use lockclock_launch::setting::Setting;
 use lockclock_node::emulation::Interface;
 use lockclock_node::net::{Contact, listening_address};
@@ -20,6 +21,7 @@ pub const HELLO_GAP: Duration = Duration::from_secs(1);
 
 pub struct Directory {
     addresses: Vec<SocketAddr>,
+    replacements: Replacements,
     key: JobKey,
     identity: [u8; 32],
     machine: u16,
@@ -42,6 +44,7 @@ impl Directory {
         let standing = Some(plan.standing).filter(|it| *it != Standing::Any);
         Ok(Self {
             addresses: setting.wardens_addresses()?,
+            replacements: setting.replacements.clone(),
             identity: fingerprint(format!("{:?} {}", plan.identity, Version::own()).as_bytes()),
             key: plan.key,
             machine,
@@ -56,6 +59,10 @@ impl Directory {
 
     pub fn machines(&self) -> usize {
         self.addresses.len()
+    }
+
+    fn address_of(&self, machine: u16) -> SocketAddr {
+        self.replacements.redirect(machine, self.addresses[usize::from(machine)])
     }
 
     pub fn own_address(&self) -> SocketAddr {
@@ -76,14 +83,14 @@ impl Directory {
     }
 
     pub fn connect(&self, machine: u16, patience: Duration) -> io::Result<SealedStream> {
-        let address = self.addresses[usize::from(machine)];
+        let address = self.address_of(machine);
         SealedStream::connect(address, &self.key, &self.prologue(machine), patience, self.link, self.mtu)
     }
 
     /// Lets a machine that has refused a handshake find out why.
     pub fn introduce_to(&self, machine: u16, patience: Duration) -> io::Result<SealedStream> {
         let hello = introduction::write(self.machine, &self.key, self.identity);
-        SealedStream::introduce(self.addresses[usize::from(machine)], &hello, patience)
+        SealedStream::introduce(self.address_of(machine), &hello, patience)
     }
 
     pub fn handle_introduction(&self, packet: &[u8]) {

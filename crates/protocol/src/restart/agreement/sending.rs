@@ -43,6 +43,7 @@ struct News {
     silent: Option<Vec<Peer>>,
     nomination: Option<Nomination>,
     shown: u64,
+    running: Option<u32>,
     has_ended: bool,
     can_grant: bool,
 }
@@ -149,7 +150,7 @@ impl Agreement {
     }
 
     fn news(&self) -> News {
-        let Beat { promise, name, post, has_failed, nomination, shown, ref ending, .. } = self.own;
+        let Beat { promise, name, post, has_failed, nomination, shown, running, ref ending, .. } = self.own;
         let silent = self.votes.get(&self.own.from).map(|(_, vote)| vote.silent.clone());
         let can_grant = self.is_monitor() && !self.are_all_monitors() && self.sending.advanced < self.lease;
         News {
@@ -160,6 +161,7 @@ impl Agreement {
             silent,
             nomination,
             shown,
+            running,
             has_ended: ending.is_some(),
             can_grant,
         }

@@ -151,6 +151,9 @@ impl<D: Driver> Initiator<'_, D> {
         // Each flush leaves one, and of those that change nothing only the last is of use.
         term.change(|state| state.run.rewrites.retain(|it| it.is_needed() || it.final_length.is_some()))?;
         let _ = self.ask(Order::Flush).await?;
+        if asked.iter().any(|it| it.1 != Gathering::Hold) {
+            self.manifest.footprint.allow_look().map_err(|why| term.stop(why))?;
+        }
         let has_changed = term.change(|state| state.run.rewrites.iter().any(is_due))?;
         if asked.iter().any(|it| it.1 == Gathering::Show || it.1 == Gathering::Measure && has_changed) {
             self.show_early().await?;

@@ -1,0 +1,77 @@
+//! The initiator's part when machines [leave and join](crate::restart::regrouping), or [hold the job back](crate::restart::stragglers).
+
+use super::{Initiator, MIN_INTERVAL, PAUSE_PATIENCE, RUN_PER_COST};
+use crate::restart::stragglers::{Verdict, undersized};
+use crate::restart::{Driver, HAS_ENDED, Order, Over, Remark, Report, State};
+use std::time::Duration;
+
+/// The least time after an attempt that something was in the way of.
+const RETRY_GAP: Duration = Duration::from_millis(200);
+/// A starved machine's workers are slow to stand still, and the job hardly moves anyway.
+const STARVED_PAUSE_PATIENCE: Duration = Duration::from_secs(15);
+
+impl<D: Driver> Initiator<'_, D> {
+    /// Takes the members' answers to [`Order::Inspect`].
+    pub(super) async fn compare_machines(&mut self, reports: &[Report]) -> Result<(), Over> {
+        let incarnation = self.term.incarnation();
+        let all = || incarnation.members.iter().copied().zip(reports);
+        self.stragglers.kernels = all().map(|(peer, it)| (peer, it.kernel)).collect();
+        let mut small = undersized(all().map(|(peer, it)| (peer, it.size)).collect());
+        // The job has just proved unable to do without those.
+        small.retain(|it| incarnation.changes.refusal.iter().all(|(kept, _)| !kept.contains(it)));
+        if !small.is_empty() {
+            let _ = self.ask(Order::Excuse(small)).await?;
+        }
+        Ok(())
+    }
+
+    /// Hears the members' complaints, and tells whether the job is to regroup. That need not wait if it `is_time` for a checkpoint anyway.
+    pub(super) fn must_regroup(&mut self, is_time: bool) -> Result<bool, Over> {
+        let (term, rules, pause) = (self.term, self.term.rules(), self.manifest.cost.pause);
+        for (from, percent) in term.change(|state| std::mem::take(&mut state.run.complaints))? {
+            let verdict =
+                self.stragglers.handle_complaint(from, percent, rules.job.machines, pause, term.now());
+            let Some(Verdict { machine, percent, is_drained }) = verdict else { continue };
+            let now_drained = |state: &mut State| {
+                state.objection_to_leaving(machine, rules.has_head).is_none()
+                    && state.run.calls.leavers.insert(machine)
+            };
+            if !is_drained || term.change(now_drained)? {
+                term.say(Remark::Straggler { machine, percent, is_drained });
+                self.pause_patience = if is_drained { STARVED_PAUSE_PATIENCE } else { self.pause_patience };
+            }
+        }
+        let now = term.now();
+        term.change(|state| {
+            if is_time {
+                state.run.calls.not_before = now;
+            }
+            state.is_regrouping_due(rules.job.failure_timeout, now)
+        })
+    }
+
+    /// Returns only if something is in the way of the checkpoint.
+    pub(super) async fn regroup(&mut self) -> Result<(), Over> {
+        let (term, start) = (self.term, self.term.now());
+        planted::bug!(WorkersRunOnAtRegrouping => return self.attempt(false).await?.map_or(Ok(()), |()| self.end_for_changes(true)));
+        let Err(what) = self.attempt(true).await? else { return self.end_for_changes(true) };
+        if self.news()?.0.is_none() && what != HAS_ENDED {
+            self.warn(what);
+        }
+        let (now, cost) = (term.now(), term.now() - start);
+        let gap = RETRY_GAP.max(cost * RUN_PER_COST);
+        // A machine that has been given notice cannot wait as a spare can.
+        let longest = MIN_INTERVAL.max(cost.saturating_sub(PAUSE_PATIENCE));
+        term.change(|state| {
+            let calls = &mut state.run.calls;
+            calls.haste = longest.min(RETRY_GAP.max(2 * calls.haste));
+            calls.not_before = now + if calls.leavers.is_empty() { gap } else { gap.min(calls.haste) }
+        })
+    }
+
+    /// Ends the incarnation.
+    pub(super) fn end_for_changes(&self, is_lossless: bool) -> Result<(), Over> {
+        let cause = if is_lossless { "the machines were changing".into() } else { self.cause() };
+        self.term.change(|state| state.regroup(is_lossless, cause)).and(Err(Over))
+    }
+}

@@ -1,0 +1,175 @@
+//! The head's part when machines leave and come: it passes `drain` on, and starts wardens for `add` and for machines that may be back.
+
+use super::{Down, Head, start};
+use lockclock_launch::cluster::{Cluster, Role};
+use lockclock_launch::steering::{Answer, Asker, Request};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+/// A machine that has been lost is tried again after the first of these times, and then twice as late each time, up to the second.
+const RETRY_GAPS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(120)];
+
+/// The ways to the wardens. Any thread may use them.
+#[derive(Clone, Default)]
+pub struct Wardens(Arc<Mutex<Lines>>);
+
+#[derive(Default)]
+struct Lines {
+    senders: BTreeMap<u16, Sender<Down>>,
+    /// For those that are started later.
+    input: Vec<Down>,
+}
+
+impl Wardens {
+    fn lock(&self) -> MutexGuard<'_, Lines> {
+        self.0.lock().expect("a panic aborts")
+    }
+
+    /// False if it is gone.
+    pub fn tell(&self, machine: u16, down: Down) -> bool {
+        self.lock().senders.get(&machine).is_some_and(|it| it.send(down).is_ok())
+    }
+
+    pub fn tell_all(&self, down: &Down) {
+        let mut lines = self.lock();
+        lines.senders.retain(|_, it| it.send(down.clone()).is_ok());
+        lines.input.extend(matches!(down, Down::Input(..)).then(|| down.clone()));
+    }
+
+    pub fn add(&self, machine: u16, sender: Sender<Down>) {
+        let mut lines = self.lock();
+        if lines.input.iter().all(|it| sender.send(it.clone()).is_ok()) {
+            lines.senders.insert(machine, sender);
+        }
+    }
+}
+
+/// What the head keeps for this.
+#[derive(Default)]
+pub struct Changes {
+    /// The machines whose connections have yet to close.
+    pub connected: BTreeSet<u16>,
+    dismissed: BTreeSet<u16>,
+    /// For each that is lost: when it is tried next, and how long after the last try that is.
+    retries: BTreeMap<u16, (Instant, Duration)>,
+    /// Who waits for each machine, and the answer that is due once its warden has gone.
+    askers: BTreeMap<u16, (Asker, Answer)>,
+}
+
+impl Changes {
+    pub fn is_awaited(&self, machine: u16) -> bool {
+        self.askers.contains_key(&machine)
+    }
+
+    pub fn note_dismissed(&mut self, machine: u16) {
+        self.dismissed.insert(machine);
+    }
+
+    /// A machine that has been drained may be added again as soon as the user has been told. So its ports must be free by then.
+    pub fn handle_answer(&mut self, machine: u16, answer: Answer, has_left: bool) {
+        match self.askers.remove(&machine) {
+            Some((asker, _)) if has_left && answer.is_ok() => {
+                _ = self.askers.insert(machine, (asker, answer))
+            }
+            found => found.into_iter().for_each(|(asker, _)| asker.answer(answer.clone())),
+        }
+    }
+
+    pub fn note_closed(&mut self, machine: u16) {
+        self.connected.remove(&machine);
+        self.askers.remove(&machine).into_iter().for_each(|(asker, answer)| asker.answer(answer));
+        let gap = self.retries.get(&machine).map_or(RETRY_GAPS[0], |it| RETRY_GAPS[1].min(it.1 * 2));
+        self.retries.insert(machine, (Instant::now() + gap, gap));
+    }
+}
+
+impl Head<'_> {
+    pub(super) fn handle_request(&mut self, request: Request, asker: Asker) {
+        let machine = match &request {
+            _ if self.end.is_some() || self.is_adjourning => Err("the job is ending".into()),
+            _ if !self.unheard.is_empty() => Err("the job is still starting".into()),
+            Request::Drain(host) => self.setting.machine_named(host),
+            Request::Add(host) => self.setting.machine_named(host).or_else(|_| self.make_room_for(host)),
+        };
+        let outcome = machine.and_then(|machine| match request {
+            _ if self.changes.askers.contains_key(&machine) => {
+                Err("it is being drained or added already".into())
+            }
+            Request::Drain(_) => {
+                self.changes.note_dismissed(machine);
+                self.leavers.insert(machine);
+                let is_there =
+                    self.changes.connected.contains(&machine) && self.wardens.tell(machine, Down::Leave);
+                Ok(is_there.then(|| (machine, "it was lost meanwhile".to_owned())))
+            }
+            Request::Add(host) => {
+                self.changes.dismissed.remove(&machine);
+                self.leavers.remove(&machine);
+                if !self.changes.connected.contains(&machine) {
+                    self.start_again(machine, false).map_err(|error| format!("{error:#}"))?;
+                }
+                self.wardens.tell(machine, Down::Join);
+                Ok(Some((machine, format!("lockclock could not be run on {host}; the job's errors say why"))))
+            }
+        });
+        match outcome {
+            Ok(Some((machine, failure))) => _ = self.changes.askers.insert(machine, (asker, Err(failure))),
+            outcome => asker.answer(outcome.map(drop)),
+        }
+    }
+
+    /// Gives a new host the place of one that is gone.
+    fn make_room_for(&mut self, name: &str) -> Result<u16, String> {
+        let hosts = Cluster::of_hosts(name, Role::Head).map_err(|error| format!("{error:#}"))?.hosts;
+        let (machines, first) = (self.setting.job.machines, self.setting.machine(0).ip);
+        let [host] = <[_; 1]>::try_from(hosts).map_err(|_| "add one host at a time")?;
+        if let Some(machine) = (0..machines).find(|&it| self.setting.machine(it).ip == host.ip) {
+            return Ok(machine);
+        } else if (host.ip.is_loopback(), host.ip.is_ipv4()) != (first.is_loopback(), first.is_ipv4()) {
+            return Err(format!("the job's machines could not reach it at {}", host.ip));
+        }
+        let vacant = (0..machines).filter(|it| !self.changes.connected.contains(it));
+        let is_in_its_rack =
+            |&machine: &u16| self.setting.cluster.hosts[usize::from(machine)].rack == host.rack;
+        let machine = vacant.min_by_key(|it| (!is_in_its_rack(it), !self.changes.dismissed.contains(it)));
+        let machine =
+            machine.ok_or_else(|| format!("the job has all its {machines} machines; drain one first"))?;
+        self.wardens.tell_all(&Down::Replace(machine, host.clone()));
+        self.setting.replacements.insert(machine, host);
+        Ok(machine)
+    }
+
+    /// The others hear of it only once it has spoken. It then has its port, so no earlier warden runs there.
+    fn start_again(&mut self, machine: u16, is_quiet: bool) -> anyhow::Result<()> {
+        self.wardens.add(
+            machine,
+            start(self.setting, &self.surroundings, machine, self.events.clone(), is_quiet, None)?,
+        );
+        self.changes.connected.insert(machine);
+        self.absent.insert(machine, false);
+        let gone = (0..self.setting.job.machines).filter(|it| *it != machine && !self.living.contains(it));
+        gone.map(Down::Shun)
+            .chain([Down::Shown(self.shown)])
+            .for_each(|down| _ = self.wardens.tell(machine, down));
+        Ok(())
+    }
+
+    /// Tries the real machines that have been lost, when that is due.
+    pub(super) fn try_lost_machines(&mut self) {
+        let Changes { retries, connected, dismissed, .. } = &self.changes;
+        let is_wanted = self.setting.cluster.role == Role::Head && self.end.is_none() && !self.is_adjourning;
+        let is_due = |(machine, (time, _)): &(&u16, &(Instant, _))| {
+            is_wanted
+                && !connected.contains(machine)
+                && !dismissed.contains(machine)
+                && *time <= Instant::now()
+        };
+        for machine in Vec::from_iter(retries.iter().filter(is_due).map(|it| *it.0)) {
+            if self.start_again(machine, true).is_err() {
+                self.changes.note_closed(machine);
+            }
+        }
+    }
+}
