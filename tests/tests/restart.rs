@@ -1661,3 +1661,20 @@ fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
     fs::write(sandbox.path("enough"), "").unwrap();
     job.finish().success();
 }
+
+#[test]
+fn a_team_goes_back_with_the_updates_that_it_had_posted() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/openmp/posted_stories.c", &["-fopenmp"]);
+    let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let mut command = sandbox.lockclock(&format!("run {options} -- ./posted_stories image_until_told"));
+    let job = Running::start(command.env("OMP_NUM_THREADS", "4").env("OMP_STACKSIZE", "16M"));
+    job.eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
+    let before = await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {
+        it["checkpoints"].as_u64() >= Some(before + 2)
+    }));
+    await_status(&sandbox, "a restart", |it| it["restarts"].as_u64() >= Some(1));
+    fs::write(sandbox.path("enough"), "").unwrap();
+    assert_eq!(job.finish().success(), "right\n");
+}

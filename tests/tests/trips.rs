@@ -8,6 +8,20 @@ fn a_region_takes_one_trip_and_a_barrier_half_of_one() {
 }
 
 #[test]
+fn reductions_and_posted_counters_take_no_turns() {
+    Constructs::new("reductions.c", &[]).take_at_most(&[
+        ("one_long", 2),
+        ("one_double", 2),
+        ("greatest", 2),
+        ("several", 2),
+        ("within_region", 4),
+        ("array", 6),
+        ("atomic_counter", 2),
+        ("critical_counter", 2),
+    ]);
+}
+
+#[test]
 fn turns_that_threads_must_take_are_counted() {
     let counts = Constructs::new("teams.c", &[]).count(8, 1, &["turns"]);
     assert!(counts.most("turns") >= 4, "{:?}", counts.hops);

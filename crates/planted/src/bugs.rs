@@ -4,6 +4,38 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "armed", derive(clap::ValueEnum))]
 pub enum Bug {
+    /// A thread's posted updates are applied before its earlier writes are published.
+    UpdateOvertakesWrites,
+    /// A page stays mapped though its thread has posted an update for it.
+    PostedPageStaysOpen,
+    /// A page that is being shown with its posted updates misses a later one.
+    ShownPageMissesUpdate,
+    /// A worker that is brought back forgets the pages for which its thread has posted updates.
+    WithholdingForgotten,
+    /// An update is logged ahead of the earlier ones that have been summed in its page's shadow.
+    UpdateOvertakesShadow,
+    /// Floats are summed in a shadow, though their code does not allow regrouping.
+    ExactSumsRegrouped,
+    /// An update is applied with another rounding than its thread's.
+    RoundingNotPosted,
+    /// A thread waits at a barrier for ever with its posted updates.
+    LogWaitsForBarrier,
+    /// An arrival is refused for its deadline, but the registry still counts it.
+    WithdrawnArrivalCounts,
+    /// A thread settles the log that it had left for a barrier, and does not take its parcel away.
+    SettledParcelLeft,
+    /// The parcel of an earlier meeting is applied again.
+    OldParcelApplied,
+    /// A member goes on before the others have applied their slices.
+    SlicesNotAwaited,
+    /// Every member applies all of a small parcel, where each has a slice.
+    SmallParcelInEverySlice,
+    /// A leader applies its team's parcels without a lock, though other threads are running.
+    ReductionIgnoresOutsiders,
+    /// A lock is taken in earnest, and its sections are still posted.
+    TakenNameUnmarked,
+    /// A lock's first real section begins while posted ones are being applied.
+    SectionBesideSettling,
     /// A diff takes every 8-byte word that it touches, and with it the neighbours' bytes.
     DiffWidenedToWords,
     /// A new copy counts as filled though it was sent nothing, and later serves what it does not have.

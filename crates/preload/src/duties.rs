@@ -15,9 +15,14 @@ pub const ALL: Duties = Duties {
     before,
     after,
     told: streams::discard_all,
-    in_passing: || hand_over(&Call::Publish),
+    in_passing: || {
+        hand_over(&Call::Publish);
+        atomics::posted::settle();
+    },
     in_run: || pass_on(&Call::Publish),
-    before_rpc: atomics::kept::give_up_quietly,
+    before_rpc: atomics::finish_quietly,
+    before_brief_rpc: atomics::kept::give_up_quietly,
+    before_free: atomics::posted::before_free,
     before_watch: |must_wait| {
         if atomics::kept::has_one() && atomics::is_worker() && must_wait() {
             atomics::kept::give_up_quietly();
@@ -27,7 +32,7 @@ pub const ALL: Duties = Duties {
 };
 
 pub fn before(call: &Call) {
-    atomics::kept::give_up();
+    atomics::finish();
     mappings::signs::before(call);
     hand_over(call);
     mappings::unsaved::before(call);

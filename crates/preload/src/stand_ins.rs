@@ -178,6 +178,7 @@ fn for_atomics(own: &image::Object) -> StandIns {
     let is_for_atomics = |name: &[u8]| {
         crate::atomics::is_libatomics(name)
             || name.starts_with(b"GOMP_atomic_")
+            || name.starts_with(b"__lockclock_post")
             || name == b"__lockclock_serves_atomics"
     };
     own.functions().filter(|(name, _)| is_for_atomics(name.to_bytes())).map(in_preferred_place).collect()

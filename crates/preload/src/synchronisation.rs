@@ -25,6 +25,10 @@ pub struct Duties {
     pub in_run: fn(),
     /// Before it sleeps until another process has done something for it.
     pub before_rpc: fn(),
+    /// The same, if that process will not wait for anything. The program learns nothing by it.
+    pub before_brief_rpc: fn(),
+    /// Before this block of the heap is freed.
+    pub before_free: fn(usize),
     /// Before an instruction that may have to wait for bytes that another thread holds back. It is given a test of whether that must.
     pub before_watch: fn(&dyn Fn() -> bool),
     /// Before it changes the environment.
@@ -164,6 +168,18 @@ pub fn before_joining_run() {
 pub fn before_rpc() {
     if let Some(duties) = duties() {
         (duties.before_rpc)();
+    }
+}
+
+pub fn before_brief_rpc() {
+    if let Some(duties) = duties() {
+        (duties.before_brief_rpc)();
+    }
+}
+
+pub fn before_free(block: usize) {
+    if let Some(duties) = duties() {
+        (duties.before_free)(block);
     }
 }
 

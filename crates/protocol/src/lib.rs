@@ -13,6 +13,7 @@ mod lock;
 pub mod membership;
 pub mod node;
 mod page;
+pub mod posted;
 pub mod registry;
 mod replication;
 pub mod restart;

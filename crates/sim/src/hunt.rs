@@ -66,6 +66,26 @@ const NEED_LEDGERS: &[Bug] = &[
     Bug::UnlockedPageKeptForGood,
 ];
 
+/// Bugs in posted updates, with the words of the failures that they must cause.
+const NEED_REDUCTIONS: &[(Bug, &str)] = &[
+    (Bug::ExactSumsRegrouped, "own words"),
+    (Bug::LogWaitsForBarrier, "never takes effect"),
+    (Bug::OldParcelApplied, "sum is wrong"),
+    (Bug::PostedPageStaysOpen, "own words"),
+    (Bug::ReductionIgnoresOutsiders, "sum is wrong"),
+    (Bug::RoundingNotPosted, "rounded wrongly"),
+    (Bug::SectionBesideSettling, "sections' sum"),
+    (Bug::SettledParcelLeft, "sum is wrong"),
+    (Bug::ShownPageMissesUpdate, "own words"),
+    (Bug::SlicesNotAwaited, "sum is wrong"),
+    (Bug::SmallParcelInEverySlice, "sum is wrong"),
+    (Bug::TakenNameUnmarked, "sections' sum"),
+    (Bug::UpdateOvertakesShadow, "own words"),
+    (Bug::UpdateOvertakesWrites, "has overtaken"),
+    (Bug::WithdrawnArrivalCounts, "before all had come"),
+    (Bug::WithholdingForgotten, "own words"),
+];
+
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
 const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnsweredUpdateCrossed,
@@ -259,7 +279,7 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
 
 /// Why a case fails, unless that is not what its bug should cause.
 fn failure_of(case: Case) -> Option<String> {
-    let expected = MESSAGES.iter().find(|(bug, _)| Some(*bug) == case.bug);
+    let expected = MESSAGES.iter().chain(NEED_REDUCTIONS).find(|(bug, _)| Some(*bug) == case.bug);
     case.run_quietly().err().filter(|reason| expected.is_none_or(|(_, words)| reason.contains(words)))
 }
 
@@ -270,6 +290,7 @@ fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
         // With the usual limits, such a seed takes six times as long.
         _ if NEED_STACKS.contains(&bug) => return vec![(Trial::Stacks, Scale::Shrunk)],
+        _ if NEED_REDUCTIONS.iter().any(|it| it.0 == bug) => return vec![(Trial::Reductions, Scale::Shrunk)],
         _ if NEED_LEDGERS.contains(&bug) => &[Trial::Ledgers],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],

@@ -38,6 +38,9 @@ struct Options {
     /// Records under `release` that are sometimes used without their locks. Half the seeds have faults.
     #[arg(long, global = true)]
     ledgers: bool,
+    /// Posted updates and reductions. A third of the seeds have faults, and a third restarts.
+    #[arg(long, global = true)]
+    reductions: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -91,6 +94,7 @@ impl Options {
             _ if self.halos => Trial::Halos,
             _ if self.teams => Trial::Teams,
             _ if self.stacks => Trial::Stacks,
+            _ if self.reductions => Trial::Reductions,
             _ if self.ledgers => Trial::Ledgers,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,

@@ -73,6 +73,12 @@ fn records_are_right_without_their_locks_whatever_is_bound() {
 }
 
 #[test]
+fn posted_updates_are_all_applied_once_and_in_time() {
+    let tally = run_all(100, Trial::Reductions) + run_all_at(Scale::Shrunk, 400, Trial::Reductions);
+    assert!(tally.finished > 100 && tally.views > 0 && tally.revived_waiting > 0, "{tally:?}");
+}
+
+#[test]
 fn teams_on_a_node_each_see_all_that_happened_before() {
     let jobs = run_each(Scale::Usual, 2700, Trial::Teams);
     let tally = sum(&jobs[..1000]);

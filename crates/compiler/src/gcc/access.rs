@@ -147,7 +147,7 @@ fn bracketed(text: &str) -> &str {
 }
 
 /// The bytes of one of GCC's machine modes, such as `SI` or `V4DF`; 0 if it is not known.
-fn size_of_mode(mode: &str) -> usize {
+pub fn size_of_mode(mode: &str) -> usize {
     let (lanes, scalar) = mode.split_at(mode.len().saturating_sub(2));
     let bytes = match scalar {
         "QI" => 1,

@@ -7,12 +7,19 @@
 use super::access::Scope;
 use super::dumps;
 use super::escapes::Escapes;
-use super::sites::Sites;
+use super::posting::Copies;
+use super::sites::{self, Sites};
 use crate::{handwritten, notes, text};
 
 /// The assembly of a marked object, given the `listing` that `-dP` made, and the `dump` of its optimised functions, with their lines.
-/// An `obstacle` may have been found already.
-pub fn mark(listing: &str, dump: &str, atomic_volatile: bool, obstacle: Option<String>) -> String {
+/// Its sums of floats may be regrouped if it `is_associative`. An `obstacle` may have been found already.
+pub fn mark(
+    listing: &str,
+    dump: &str,
+    atomic_volatile: bool,
+    is_associative: bool,
+    obstacle: Option<String>,
+) -> String {
     let statements =
         dumps::volatile_accesses(dump).next().map(|_| dumps::without_places(dump)).unwrap_or_default();
     let escapes = &Escapes::new(&statements);
@@ -27,9 +34,20 @@ pub fn mark(listing: &str, dump: &str, atomic_volatile: bool, obstacle: Option<S
         obstacle: obstacle.map(|reason| (None, reason)),
         output: String::with_capacity(listing.len() / 2),
     };
-    let mut rest = listing;
+    let (mut parts, mut rest) = (Vec::new(), listing);
     while !rest.is_empty() {
         let (part, after) = rest.split_at(first_part(rest));
+        parts.push(part);
+        rest = after;
+    }
+    let copies = Copies::find(&parts, dump, is_associative);
+    for (at, part) in parts.into_iter().enumerate() {
+        if copies.returns.contains(&at) {
+            marker.output += &format!("{}:\n", sites::return_label(at));
+        }
+        marker
+            .output
+            .extend(copies.all.get(&at).and_then(|it| marker.sites.branch_to(it, copies.is_associative)));
         if part.starts_with("#APP\n") {
             marker.take_handwritten(part);
         } else if part.starts_with("#(") {
@@ -37,7 +55,6 @@ pub fn mark(listing: &str, dump: &str, atomic_volatile: bool, obstacle: Option<S
         } else {
             marker.take_directive(part);
         }
-        rest = after;
     }
     let (source, obstacle) = marker.obstacle.unzip();
     let source = text::file_name(source.flatten().or(marker.source).unwrap_or_default());

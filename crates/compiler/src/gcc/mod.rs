@@ -5,6 +5,8 @@ mod dumps;
 mod escapes;
 mod fortran;
 mod listing;
+mod parts;
+mod posting;
 mod sites;
 mod thunks;
 
@@ -102,7 +104,8 @@ fn compile(step: &Step, input: Input) -> anyhow::Result<()> {
     }
     let (listing, early) = (text::read(&listing)?, early.read()?);
     let obstacle = symbols.and_then(|symbols| fortran::obstacle(symbols, &early));
-    let mut assembly = listing::mark(&listing, &late.read()?, atomic_volatile, obstacle);
+    let mut assembly =
+        listing::mark(&listing, &late.read()?, atomic_volatile, posting::is_associative(&step), obstacle);
     let may_have_volatile = input == Input::Objects || dumps::volatile_accesses(&early).next().is_some();
     if atomic_volatile && may_have_volatile && listing.contains("\t.gnu.lto_") {
         assembly += &notes::assembly(note::ATOMIC_VOLATILE, &[]);

@@ -4,42 +4,26 @@
 //! its lock, works on a buffer: after the thunk has put the old value there, or before it takes the new one from there.
 
 use super::access::{Access, Operation};
-use super::thunks::{self, ADDRESS, OPERAND};
+use super::parts::Parts;
+use super::posting::{Copy, Line, Operand, Post, Source};
+use super::thunks::{self, ADDRESS, BEGIN_SECTION, OPERAND, POST, POST_QUICKLY, SECOND_FACTOR};
 use crate::link::RUNTIME_SYMBOL;
 use crate::orders::{ACQUIRE, VOLATILE_RELEASE};
+use lockclock_memory::Posting;
 
 /// Where `%rcx` is kept while it is borrowed, above what the thunks use.
 const SPARE: isize = OPERAND + 8;
 const RED_ZONE: isize = 128;
 const FRAME: isize = SPARE + 8 + RED_ZONE;
 
-/// An instruction in AT&T's syntax, cut round its operand in memory.
-struct Parts<'a> {
-    mnemonic: &'a str,
-    before: &'a str,
-    memory: &'a str,
-    after: &'a str,
-}
-
-impl<'a> Parts<'a> {
-    fn of(instruction: &'a str) -> Option<Self> {
-        let (mnemonic, operands) = instruction.trim().trim_start_matches("lock ").split_once('\t')?;
-        let all = regex!(r"\{[^}]*\}|(?:[^,({ ]|\([^)]*\))+").find_iter(operands);
-        let mut in_memory = all.filter(|operand| !operand.as_str().starts_with(['%', '$', '{']));
-        let (Some(memory), None) = (in_memory.next(), in_memory.next()) else { return None };
-        let (before, after) = (&operands[..memory.start()], &operands[memory.end()..]);
-        Some(Self { mnemonic, before, memory: memory.as_str(), after })
-    }
-
+impl Parts<'_> {
     /// Puts the address where the thunks look for it.
     fn address(&self) -> String {
         let memory = self.memory;
         let compute = if self.mnemonic.starts_with("movabs") {
             format!("movabsq ${memory}, %rcx")
-        } else if memory.contains("(%rsp") {
-            format!("leaq {memory}, %rcx; leaq {FRAME}(%rcx), %rcx")
         } else {
-            format!("leaq {memory}, %rcx")
+            point_at(memory)
         };
         borrowing_rcx(&format!("{compute}; movq %rcx, {ADDRESS}(%rsp)"))
     }
@@ -72,6 +56,13 @@ fn unaligned(mnemonic: &str) -> String {
     mnemonic.replace("movap", "movup").replace("movdqa", "movdqu")
 }
 
+/// Has `%rcx` point to an operand in memory.
+fn point_at(memory: &str) -> String {
+    let correction =
+        if memory.contains("(%rsp") { format!("; leaq {FRAME}(%rcx), %rcx") } else { String::new() };
+    format!("leaq {memory}, %rcx{correction}")
+}
+
 fn borrowing_rcx(code: &str) -> String {
     format!("\t{code}\n\tmovq {SPARE}(%rsp), %rcx\n")
 }
@@ -88,6 +79,7 @@ fn put(operand: &str, suffix: char, place: isize) -> String {
 #[derive(Default)]
 pub struct Sites {
     labels: usize,
+    has_copies: bool,
     /// Whether the file is in Intel's syntax, which is not read here.
     intel: bool,
     /// Whether the function describes its frame to unwinders, by `.cfi` directives.
@@ -135,10 +127,7 @@ impl Sites {
         }
         let pushed = if instruction.starts_with("\tpushq") { 8 } else { 0 };
         let [native, served, done] = [(); 3].map(|()| self.label());
-        let unwind = |bytes: isize| {
-            if self.unwinds_by_rsp { format!(".cfi_adjust_cfa_offset {bytes}") } else { String::new() }
-        };
-        let (lower, raise) = (unwind(FRAME), unwind(-FRAME));
+        let (lower, raise) = (self.unwind(FRAME), self.unwind(-FRAME));
         // None of these instructions changes the flags.
         let lines = [
             format!("\tleaq -{FRAME}(%rsp), %rsp; {lower}"),
@@ -158,7 +147,12 @@ impl Sites {
         if self.labels == 0 {
             String::new()
         } else {
-            format!("\t.weak {RUNTIME_SYMBOL}\n{}", thunks::thunk(assembly))
+            let posting = if self.has_copies {
+                format!(", {POST}, {POST_QUICKLY}, {BEGIN_SECTION}")
+            } else {
+                String::new()
+            };
+            format!("\t.weak {RUNTIME_SYMBOL}{posting}\n{}", thunks::thunk(assembly))
         }
     }
 
@@ -167,9 +161,17 @@ impl Sites {
         format!(".Llockclock{}", self.labels)
     }
 
-    /// A call of the thunk, and its stub, which an unwinder must take for a function of its own.
+    fn unwind(&self, bytes: isize) -> String {
+        if self.unwinds_by_rsp { format!(".cfi_adjust_cfa_offset {bytes}") } else { String::new() }
+    }
+
     fn call(&mut self, access: Access) -> String {
-        let (stub, after, calls) = (self.label(), self.label(), thunks::calls(access));
+        self.call_with(&thunks::calls(access))
+    }
+
+    /// A call of the thunk, and its stub, which an unwinder must take for a function of its own.
+    fn call_with(&mut self, calls: &str) -> String {
+        let (stub, after) = (self.label(), self.label());
         let [enter, push, pop, leave] = [
             ".cfi_remember_state; .cfi_def_cfa 7, 8; .cfi_restore 3, 6, 12, 13, 14, 15",
             ".cfi_def_cfa_offset 16",
@@ -202,5 +204,140 @@ impl Sites {
             }
         };
         Some(parts.address() + &steps)
+    }
+}
+
+/// The label of a part of the listing to which a copy may jump back.
+pub fn return_label(part: usize) -> String {
+    format!(".Llockclock.part{part}")
+}
+
+impl Sites {
+    /// What runs a `copy` where the runtime posts updates, and goes on to the next instruction elsewhere.
+    pub fn branch_to(&mut self, copy: &Copy, is_associative: bool) -> Option<String> {
+        if self.intel {
+            return None;
+        }
+        self.has_copies = true;
+        let original = self.label();
+        let mut code = self.unless_zero(&format!("\tmovq {POST}@GOTPCREL(%rip), %rcx\n"), &original);
+        if let Some(section) = copy.section {
+            let question = self.call_with(&thunks::begin_section(section as u32)) + "\tmovq (%rsp), %rcx\n";
+            code += &self.unless_zero(&question, &original);
+        }
+        let is_copied = |part| copy.lines.iter().any(|line| matches!(*line, Line::Label(its) if its == part));
+        for line in &copy.lines {
+            code += &match *line {
+                Line::Instruction(ref instruction) => format!("{instruction}\n"),
+                Line::Post(ref post) => self.post(post, is_associative),
+                Line::Unwinding(ref directive) if self.unwinds => {
+                    self.follow(directive.trim());
+                    format!("{directive}\n")
+                }
+                Line::Unwinding(_) => String::new(),
+                Line::Label(part) => format!("{original}.{part}:\n"),
+                Line::Jump(ref jump, part) if is_copied(part) => format!("\t{jump} {original}.{part}\n"),
+                Line::Jump(ref jump, part) => format!("\t{jump} {}\n", return_label(part)),
+            };
+        }
+        Some(format!("{code}{original}:\n"))
+    }
+
+    /// Runs `steps` below the red zone, and jumps to a label if they leave zero in `%rcx`. The flags are kept.
+    fn unless_zero(&mut self, steps: &str, label: &str) -> String {
+        let ([zero, on], lower) = ([(); 2].map(|()| self.label()), self.unwind(FRAME));
+        let leave = format!("movq {SPARE}(%rsp), %rcx; leaq {FRAME}(%rsp), %rsp; {}", self.unwind(-FRAME));
+        format!(
+            "\tleaq -{FRAME}(%rsp), %rsp; {lower}; movq %rcx, {SPARE}(%rsp)\n{steps}\tjrcxz {zero}\n\
+             \t{leave}; jmp {on}; {lower}\n{zero}: {leave}; jmp {label}\n{on}:\n"
+        )
+    }
+
+    fn post(&mut self, post: &Post, is_associative: bool) -> String {
+        let &Post { target: (ref target, offset), operation, bytes, lanes, ref operands, has_avx } = post;
+        let mut steps = borrowing_rcx(&format!(
+            "{}; leaq {offset}(%rcx), %rcx; movq %rcx, {ADDRESS}(%rsp)",
+            point_at(target)
+        ));
+        for (operand, place) in operands.iter().zip([0, SECOND_FACTOR]) {
+            steps += &self.put_operand(operand, place, has_avx);
+        }
+        let posting = Posting { operation, bytes, lanes, is_associative }.into();
+        let slowly = self.call_with(&thunks::post(posting));
+        steps += &if lanes > 1 || operation.is_fused() {
+            slowly
+        } else {
+            let [slow, done] = [(); 2].map(|()| self.label());
+            format!(
+                "\tmovl ${posting}, %ecx; call *{POST_QUICKLY}@GOTPCREL(%rip); jrcxz {slow}; jmp {done}\n\
+                 {slow}:\n{slowly}{done}: movq {SPARE}(%rsp), %rcx\n"
+            )
+        };
+        let (lower, raise) = (self.unwind(FRAME), self.unwind(-FRAME));
+        format!(
+            "\tleaq -{FRAME}(%rsp), %rsp; {lower}; movq %rcx, {SPARE}(%rsp)\n{steps}\tleaq {FRAME}(%rsp), %rsp; {raise}\n"
+        )
+    }
+
+    /// Copies an operand to `place` in the buffer. What follows it there is left undefined.
+    fn put_operand(
+        &mut self,
+        &Operand { ref source, offset, bytes }: &Operand,
+        place: isize,
+        has_avx: bool,
+    ) -> String {
+        let from_memory = |memory: &str| {
+            let [load, into] = match bytes {
+                1 => ["movzbl", "%ecx"],
+                2 => ["movzwl", "%ecx"],
+                4 => ["movl", "%ecx"],
+                _ => ["movq", "%rcx"],
+            };
+            let word = |at: usize| {
+                let copy =
+                    format!("{load} {}(%rcx), {into}; movq %rcx, {}(%rsp)", offset + at, place + at as isize);
+                borrowing_rcx(&format!("{memory}; {copy}"))
+            };
+            String::from_iter((0..bytes).step_by(8).map(word))
+        };
+        match source {
+            Source::Register(name) => match name.strip_prefix("xmm") {
+                Some(number) => {
+                    let width = ["x", "y", "z", "z"][(offset + bytes - 1) / 16];
+                    let whole = format!(
+                        "\t{}movups %{width}mm{number}, {place}(%rsp)\n",
+                        if has_avx { "v" } else { "" }
+                    );
+                    if offset == 0 {
+                        whole
+                    } else {
+                        whole + &from_memory(&format!("leaq {place}(%rsp), %rcx"))
+                    }
+                }
+                None => put(&format!("%r{}", name.trim_start_matches('r')), 'q', place),
+            },
+            Source::Number(number) => {
+                borrowing_rcx(&format!("movabsq ${number}, %rcx; movq %rcx, {place}(%rsp)"))
+            }
+            Source::Memory(memory) => from_memory(&point_at(memory)),
+            Source::OtherOf([one, other]) => {
+                let [second, neither, done] = [(); 3].map(|()| self.label());
+                let unless_target = |memory, label| {
+                    borrowing_rcx(&format!("{}; cmpq %rcx, {ADDRESS}(%rsp)", point_at(memory)))
+                        + &format!("\tjne {label}\n")
+                };
+                [
+                    unless_target(one, &second) + &from_memory(&point_at(other)),
+                    format!("\tjmp {done}\n{second}:\n")
+                        + &unless_target(other, &neither)
+                        + &from_memory(&point_at(one)),
+                    format!(
+                        "\tjmp {done}\n{neither}:\n{}{done}:\n",
+                        self.call_with(&thunks::post(Posting::REFUSED))
+                    ),
+                ]
+                .concat()
+            }
+        }
     }
 }

@@ -8,6 +8,13 @@ use super::access::{Access, Operation};
 /// Where the address lies, after a buffer for the widest access.
 pub const ADDRESS: isize = 64;
 pub const OPERAND: isize = ADDRESS + 8;
+/// Where in the buffer the second factor of a fused update lies.
+pub const SECOND_FACTOR: isize = 16;
+/// The runtime's functions for [posted updates](super::posting), to which code refers weakly.
+pub const POST: &str = "__lockclock_post";
+/// It takes most of them, and is called without the thunk.
+pub const POST_QUICKLY: &str = "__lockclock_post_quickly";
+pub const BEGIN_SECTION: &str = "__lockclock_post_section";
 /// Where the buffer lies, from the `%rbp` of `thunk.s`.
 const BUFFER: isize = 16;
 
@@ -90,4 +97,20 @@ pub fn calls(Access { operation, bytes, order }: Access) -> String {
         format!("\tmovq {address}(%rbp), %rdi; addq ${offset}, %rdi\n\t{call}\n")
     };
     (0..bytes).step_by(8).map(word).collect()
+}
+
+/// The stub's call for a posted update, whose operands are in the buffer.
+pub fn post(posting: u32) -> String {
+    let address = BUFFER + ADDRESS;
+    format!(
+        "\tmovq {address}(%rbp), %rdi; leaq {BUFFER}(%rbp), %rsi; movl ${posting}, %edx\n\
+         \tmovq {POST}@GOTPCREL(%rip), %rax; call *%rax\n"
+    )
+}
+
+/// That which asks whether a section may be posted, and leaves the answer in the buffer. A name is still in `%rdi`.
+pub fn begin_section(kind: u32) -> String {
+    format!(
+        "\tmovl ${kind}, %esi; movq {BEGIN_SECTION}@GOTPCREL(%rip), %rax; call *%rax; movq %rax, {BUFFER}(%rbp)\n"
+    )
 }

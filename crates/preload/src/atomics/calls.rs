@@ -2,7 +2,11 @@
 
 use super::foresight::{Caller, show_caller};
 use super::operations::{self, Order};
+use super::posted::{self, sections};
 use super::word::Word;
+use crate::base::stop;
+use lockclock_memory::{Address, Posting};
+use lockclock_protocol::posted::{Kind, Update};
 
 /// Defines a function that is given its return address as `site`, in the register after its own arguments.
 macro_rules! with_site {
@@ -88,6 +92,42 @@ sized! {
     4: u32, "rcx", "r8";
     8: u64, "rcx", "r8";
     16: u128, "r8", "r9";
+}
+
+/// Where the second factor of a fused update lies among its operands.
+const SECOND_FACTOR: usize = 16;
+
+// For updates whose results are unused. Their operands lie at the program's stack pointer, with room to spare after them.
+with_site!("__lockclock_post", "rcx", |first: usize, operands: *const u8, posting: u32; site| -> () {
+    let Some(Posting { operation, bytes, lanes, is_associative }) = Posting::decode(posting) else {
+        if posting == Posting::REFUSED {
+            stop(format_args!("combined a reduction into another place than it read from; make that reduction by itself"));
+        }
+        stop(format_args!("ran code that a later release of lockclock has compiled; compile it again"));
+    };
+    let rounding = if operation.is_floating() { posted::rounding() } else { Some(Default::default()) };
+    let kind = Kind::new(operation, bytes, rounding.unwrap_or_default());
+    let read = move |offset: usize| u128::from(operands.add(offset).cast::<u64>().read_unaligned());
+    let operand = move |lane: usize| match operation.is_fused() {
+        true => read(0) & u128::from(u64::MAX >> (64 - 8 * bytes)) | read(SECOND_FACTOR) << (8 * bytes),
+        false => read(lane * bytes),
+    };
+    let update = Update { address: Address(first as u64), kind, operand: operand(0), is_associative };
+    if sections::is_open() {
+        return sections::post(&update, (0..lanes).map(operand));
+    }
+    if rounding.is_none() || !posted::post(&update, operands.addr()) {
+        update_now(update, site);
+    }
+});
+
+#[inline(never)]
+fn update_now(update: Update, site: usize) {
+    let bytes = update.kind.bytes();
+    // SAFETY: the program asks for this update.
+    let word = unsafe { Word::new(update.address.0 as usize, bytes) };
+    let change = move |old| Some((update.apply(old as u64) & u64::MAX >> (64 - 8 * bytes)).into());
+    operations::update(word, Order::RELAXED, site, change);
 }
 
 /// Sets or clears an `atomic_flag`, and tells whether it was set.

@@ -19,6 +19,7 @@ pub mod futex;
 pub mod kept;
 mod libraries;
 mod operations;
+pub mod posted;
 pub mod ranks;
 pub mod runs;
 mod scan;
@@ -35,7 +36,7 @@ pub use sites::{Found, is_libatomics};
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
-use crate::base::{commons, cuts, iostreams, layout};
+use crate::base::{commons, cuts, iostreams, layout, single_thread};
 use crate::services::stacks;
 use crate::services::{output, thread_locals};
 use crate::synchronisation;
@@ -74,7 +75,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
     match kind {
-        Kind::Fence if threads::has_company() => spinning::around_trapped_fence(context, order_writes),
+        Kind::Fence if has_company() => spinning::around_trapped_fence(context, order_writes),
         Kind::Fence => {}
         _ => perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs)),
     }
@@ -93,11 +94,11 @@ fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     }
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word.address()) };
-    if threads::is_contested(word.address()) {
+    if is_contested(word.address()) {
         return threads::update(word, instruction.ip() as usize, kind == Kind::FloatingUpdate, &mut execute);
     }
     execute();
-    if is_handwritten_fence(instruction, registers, word.address()) && threads::has_company() {
+    if is_handwritten_fence(instruction, registers, word.address()) && has_company() {
         order_writes();
     }
 }
@@ -116,6 +117,16 @@ fn is_handwritten_fence(instruction: &Instruction, registers: &Registers, word: 
 /// A library's own threads run the same code, and so does a forked child.
 pub fn is_worker() -> bool {
     in_program() && !is_child()
+}
+
+/// Whether the caller is a thread of the program's, and others may be running.
+fn has_company() -> bool {
+    is_worker() && !single_thread::is_single()
+}
+
+/// Whether one of those may use this word.
+fn is_contested(word: usize) -> bool {
+    is_jobs(word) && !single_thread::is_single()
 }
 
 /// Whether other threads may use this word.
@@ -146,9 +157,23 @@ fn off_shared_stack<T>(work: impl FnOnce() -> T) -> T {
     runtime::holding_handlers(move || runtime::on_private_stack(work))
 }
 
+/// Ends all that the thread has put off: the lock that it has kept, and its posted updates.
+pub fn finish() {
+    kept::give_up();
+    posted::settle_in_order();
+}
+
+/// The same for a thread that may be in the middle of using a stream, and is about to wait or to make a system call.
+pub fn finish_quietly() {
+    kept::give_up_quietly();
+    if is_worker() {
+        posted::before_system_call();
+    }
+}
+
 /// Passes on what this thread has written, and shows it what others have passed on.
 fn publish() {
-    kept::give_up();
+    finish();
     // The lock of a word is named by an odd address.
     let word = runtime::inspect(|worker| worker.held().filter(|lock| !lock.0.0.is_multiple_of(2)).last());
     let saved = word.filter(|&lock| !cuts::leave_to_section(lock));

@@ -10,7 +10,7 @@
 
 use super::foresight::Caller;
 use super::word::Word;
-use super::{kept, off_shared_stack, ranks, spinning, threads};
+use super::{kept, off_shared_stack, posted, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
 use crate::services::settings;
 use crate::synchronisation;
@@ -24,7 +24,7 @@ use std::sync::atomic;
 pub struct Order(c_int);
 
 impl Order {
-    const RELAXED: Self = Self(0);
+    pub const RELAXED: Self = Self(0);
     pub const SEQ_CST: Self = Self(5);
     /// What `lockclock cc` gives a store to a `volatile`, which may be a flag or ordinary data.
     const VOLATILE: Self = Self(0x103);
@@ -37,6 +37,7 @@ pub fn load(word: Word) -> u128 {
     }
     spinning::note_atomic_load();
     kept::note_load();
+    posted::before_load(word.address());
     let value = word.load();
     settings::follow_after_load();
     value
@@ -75,7 +76,7 @@ fn order_writes() {
 
 #[inline(always)]
 fn is_contested(word: Word) -> bool {
-    if ACTIVE.get() { threads::is_contested(word.address()) } else { runtime::is_shared(word.address()) }
+    if ACTIVE.get() { super::is_contested(word.address()) } else { runtime::is_shared(word.address()) }
 }
 
 /// As [`Word::update`], for the call that returns to `site`.
@@ -95,7 +96,7 @@ pub fn update(word: Word, order: Order, site: usize, change: impl Fn(u128) -> Op
 /// Atomics need none. A sequentially consistent one publishes all the same, since OpenMP's `flush` is for plain accesses too.
 pub fn fence(order: Order, caller: &Caller) {
     fence_locally(order);
-    if order == Order::SEQ_CST && threads::has_company() {
+    if order == Order::SEQ_CST && super::has_company() {
         spinning::around_called_fence(caller, || off_shared_stack(super::order_writes));
     }
 }

@@ -14,7 +14,7 @@
 use super::foresight::Caller;
 use super::source::place_of;
 use super::unblocking::SIGSETXID;
-use super::{code, is_worker, kept, refresh, runs, sites, ticks};
+use super::{code, is_worker, kept, posted, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, signals, single_thread, stop};
@@ -232,6 +232,7 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     kept::tick();
+    posted::tick();
     single_thread::end_if_deaf(|| context.uc_sigmask.into());
     if quiet_ticks >= TICKS_PER_PUBLICATION
         && !runtime::ordering::has_grace()
@@ -243,6 +244,7 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
         pass_on_stores();
     }
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
+        posted::settle_in_order();
         pass_on_stores();
         refresh();
         IS_POLLING.set(true);

@@ -12,24 +12,14 @@
 
 use super::kept::{self, Effect};
 use super::word::Word;
-use super::{crawling, is_jobs, is_worker, lock_of, order_writes, publish, refresh, runs, spinning};
-use crate::base::{cuts, single_thread};
+use super::{crawling, lock_of, order_writes, publish, refresh, runs, spinning};
+use crate::base::cuts;
 use crate::heap;
 use crate::synchronisation::{self, insist};
 use crate::trust::strict;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-
-/// Whether the caller is a thread of the program's, and others may be running.
-pub fn has_company() -> bool {
-    is_worker() && !single_thread::is_single()
-}
-
-/// Whether one of those may use this word.
-pub fn is_contested(word: usize) -> bool {
-    is_jobs(word) && !single_thread::is_single()
-}
 
 /// Has `execute` do the work of the instruction or call at `site`. It gives false if that is a compare-and-swap, and has failed.
 /// An update that `is_relaxed` may be part of a [run](runs).

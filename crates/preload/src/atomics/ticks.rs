@@ -1,5 +1,6 @@
 //! A timer that sends a thread the signal of interrupts now and then.
 
+use crate::base::context::Flag;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
@@ -7,8 +8,19 @@ use lockclock_sys::channel::INTERRUPT_SIGNAL;
 /// The timer counts the thread's processor time, so it never ends a sleep.
 const TICK_NANOSECONDS: i64 = 4_000_000;
 
+static ARE_RUNNING: Flag = Flag::new();
+
+pub(super) fn are_running() -> bool {
+    ARE_RUNNING.get()
+}
+
 /// Starts the calling thread's. False if there is none to be had.
 pub(super) fn start() -> bool {
+    ARE_RUNNING.set(create());
+    are_running()
+}
+
+fn create() -> bool {
     let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
     let mut timer: c_int = 0;
     // SAFETY: all zeroes is an event, and each pointer is to what the kernel expects.

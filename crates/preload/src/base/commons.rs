@@ -83,6 +83,7 @@ pub enum Place {
     Provisos,
     Stacks,
     DepositedSettings,
+    Posted,
 }
 
 impl Place {

@@ -29,6 +29,8 @@ static HAS_IDLE_HANDLERS: Flag = Flag::new();
 static IS_DEAF: Flag = Flag::new();
 /// Whether one has ever been offered to the others. `main` becomes single again only under this lock.
 static HAS_OFFERED: ProcessWide<bool> = ProcessWide::new(false);
+/// Whether `main` relies on no handler's running in another thread.
+static EXCLUDES_OFFERS: Flag = Flag::new();
 static IS_LEADING: Flag = Flag::new();
 /// The locks that `main` holds without the job's knowledge.
 static ELIDED: Solo<Vec<LockId>> = Solo::new();
@@ -134,10 +136,23 @@ pub fn allows_handlers() -> bool {
 /// The same, for the moment at which a signal is to be offered. If it may be, `main` does not [begin again](begin_again).
 pub fn allows_offer() -> bool {
     HAS_OFFERED.with(|has_offered| {
-        let allows = allows_handlers();
+        let allows = allows_handlers() && !EXCLUDES_OFFERS.get();
         *has_offered |= allows;
         allows
     })
+}
+
+/// For `main`, whose whole team is at a barrier: whether no other code of the program's can run, from now until [`allow_offers`].
+pub fn exclude_others() -> bool {
+    let has_offered = HAS_OFFERED.with(|has_offered| {
+        EXCLUDES_OFFERS.set(true);
+        *has_offered
+    });
+    !has_offered && !has_ended_for_good()
+}
+
+pub fn allow_offers() {
+    EXCLUDES_OFFERS.set(false);
 }
 
 /// For a thread of a team, before the last barrier of a region, which passes the news on.

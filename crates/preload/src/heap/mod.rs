@@ -118,6 +118,7 @@ pub fn free(block: usize) {
         runtime::warn(format_args!("free was given {block:#x}, which is not the start of a block"));
         std::process::abort();
     }
+    crate::synchronisation::before_free(block);
     scratch::forget(block);
     CACHE.with(|cache| cache.free(block));
 }

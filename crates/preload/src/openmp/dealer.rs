@@ -72,7 +72,7 @@ impl Hand {
 
     fn ask(&self, team: Team, draw: Draw) -> Card {
         // The leader makes no RPC, but must not keep an atomic's lock from the others either.
-        synchronisation::before_rpc();
+        synchronisation::before_brief_rpc();
         let from_decks = |(deal, draw)| DECKS.with(|decks| decks.draw(deal, draw));
         remote::ask_briefly(team.leader, from_decks, (self.deal, draw)).expect("the job ends with any member")
     }

@@ -6,12 +6,14 @@
 
 use super::exports::{call_site, exports, nothing};
 use super::{ranks, with_task};
-use crate::base::context::Solo;
+use crate::atomics::posted;
+use crate::base::context::{Flag, Solo};
 use crate::base::patience::Patience;
+use crate::base::single_thread;
 use crate::base::stop;
 use crate::locks::stalled::{self, Kind};
 use crate::synchronisation::{insist, synchronise};
-use libc::{c_int, c_void};
+use libc::{c_int, c_uint, c_void};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
@@ -19,6 +21,8 @@ use lockclock_protocol::call::Call;
 
 /// The locks that have no place in the program. This library lies at the same address in every worker.
 static UNNAMED: [u64; 2] = [0; 2];
+/// Whether the section that `main` is about to begin by itself is additive. It can start no thread, and so need not stop the posting of others.
+static IS_ADDITIVE: Flag = Flag::new();
 static HELD: Solo<Vec<Held>> = Solo::new();
 
 struct Held {
@@ -103,30 +107,62 @@ extern "C" fn set_up(lock: *const c_void) {
     stalled::revive(named(lock));
 }
 
+/// Takes a lock whose additive sections other threads may have [posted](posted::sections).
+extern "C" fn begin_section(lock: *const c_void) {
+    let is_first = !IS_ADDITIVE.replace(false) && posted::before_first_section(named(lock));
+    set(lock);
+    if is_first {
+        posted::begin_first_section(named(lock));
+    }
+}
+
+extern "C" fn end_section(lock: *const c_void) {
+    if posted::sections::is_open() {
+        posted::sections::end(named(lock), lockclock_sys::stack::pointer())
+    } else {
+        unset(lock)
+    }
+}
+
+fn unnamed(index: usize) -> *const c_void {
+    (&raw const UNNAMED[index]).cast()
+}
+
+/// Marked code asks this before an additive section. If it gives 0, the section is begun as any other. `kind` is that of a `critical`,
+/// of a merge, or else says that it has a name.
+#[unsafe(no_mangle)]
+extern "C" fn __lockclock_post_section(name: *const c_void, kind: c_uint) -> usize {
+    let lock = if (kind as usize) < UNNAMED.len() { unnamed(kind as usize) } else { name };
+    if single_thread::is_single() {
+        IS_ADDITIVE.set(true);
+    }
+    posted::sections::begin(named(lock)).into()
+}
+
 extern "C" fn begin_critical() {
-    set((&raw const UNNAMED[0]).cast());
+    begin_section(unnamed(0));
 }
 
 extern "C" fn end_critical() {
-    unset((&raw const UNNAMED[0]).cast());
+    end_section(unnamed(0));
 }
 
 /// Guards an update that no instruction can make, such as that of several reductions. A user's combiner may follow
 /// pointers to anything that the other threads have written.
 extern "C" fn begin_atomic() {
-    set((&raw const UNNAMED[1]).cast());
+    begin_section(unnamed(1));
 }
 
 extern "C" fn end_atomic() {
-    unset((&raw const UNNAMED[1]).cast());
+    end_section(unnamed(1));
 }
 
 // A lock's bytes are never looked at.
 exports! {
     begin_critical: GOMP_critical_start;
     end_critical: GOMP_critical_end;
-    set: GOMP_critical_name_start;
-    unset: GOMP_critical_name_end;
+    begin_section: GOMP_critical_name_start;
+    end_section: GOMP_critical_name_end;
 }
 
 exports! {

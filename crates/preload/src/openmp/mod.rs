@@ -18,6 +18,7 @@ mod parallel;
 mod pool;
 mod queries;
 mod ranks;
+mod reduction;
 mod refusals;
 mod region;
 mod schedule;

@@ -42,7 +42,7 @@ impl Region {
     /// Runs it, as its leader.
     pub fn lead(self) {
         if self.team.is_alone() {
-            return self.take_part(0, false);
+            return self.take_part(0, false, pool::summon);
         }
         refuse_private_routine(self.address());
         runtime::note_region(self.address(), true);
@@ -50,7 +50,7 @@ impl Region {
             single_thread::in_company(|| {
                 trust::before_company();
                 pool::fork(self, self.lineage.active_level);
-                self.take_part(0, false);
+                self.take_part(0, false, pool::summon);
             })
         });
         single_thread::begin_again();

@@ -21,6 +21,8 @@ use std::sync::OnceLock;
 enum Order {
     /// Those that are not in its team wait for the next order.
     Run(Region),
+    /// The members of this team apply their slices of that meeting's reduction.
+    Reduce(Team, u64),
     /// The pool has grown, and is now this team.
     Regroup(Team),
     Leave,
@@ -70,8 +72,15 @@ pub fn fork(region: Region, depth: usize) {
     with_pool(depth, |pool| pool.whole()).broadcast(|| Order::Run(region));
 }
 
+/// For the leader of an outermost region that has just ended: has its team apply a meeting's reduction in slices.
+pub fn summon(team: Team, meeting: u64) {
+    with_pool(0, |pool| pool.whole()).broadcast(|| Order::Reduce(team, meeting));
+    team.apply_slice(meeting, false);
+}
+
 /// Lets this thread's pools end, since it is ending itself.
 pub fn dismiss_all() {
+    super::reduction::give_room_back();
     for pool in POOLS.with(std::mem::take).values() {
         pool.whole().broadcast(|| Order::Leave);
         // By then all have read that order.
@@ -123,11 +132,15 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
         runtime::note(Note::Idle);
         match whole.receive() {
             Order::Run(region) if whole.number < region.team.size => {
-                region.take_part(whole.number, region.team.size == whole.size)
+                region.take_part(whole.number, region.team.size == whole.size, summon)
             }
-            Order::Run(_) => {}
+            Order::Reduce(team, meeting) if whole.number < team.size => {
+                team.seen_by(whole.number).apply_slice(meeting, team.size == whole.size)
+            }
+            Order::Run(_) | Order::Reduce(..) => {}
             Order::Regroup(larger) => whole = larger.seen_by(whole.number),
             Order::Leave => {
+                super::reduction::give_room_back();
                 whole.barrier();
                 return std::ptr::null_mut();
             }

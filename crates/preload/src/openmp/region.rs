@@ -8,9 +8,8 @@ use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Task};
 use crate::base::single_thread;
-use crate::services::settings;
 use lockclock::runtime;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::posted::Meeting;
 
 /// All that a thread needs to take part in a region.
 #[derive(Clone, Copy)]
@@ -31,8 +30,8 @@ impl Region {
     }
 
     /// A thread `stays` if it will next wait for its orders at this team's barrier. The region's end and the next one's
-    /// beginning then take one hop to the leader's machine, and one back.
-    pub fn take_part(&self, number: u32, stays: bool) {
+    /// beginning then take one hop to the leader's machine, and one back. The leader may `summon` the others for a [reduction](Team::reduce).
+    pub fn take_part(&self, number: u32, stays: bool, summon: fn(Team, u64)) {
         let team = self.team.seen_by(number);
         if number > 0 {
             runtime::note_region(self.address(), false);
@@ -44,23 +43,18 @@ impl Region {
                 self.body.run();
                 // The last barrier has no call of its own, and is named as if by one at the body's first byte.
                 set_call_site(region + 1);
-                pass_last_barrier(team, stays);
+                pass_last_barrier(team, stays, summon);
             },
         );
     }
 }
 
-fn pass_last_barrier(team: Team, stays: bool) {
+fn pass_last_barrier(team: Team, stays: bool, summon: fn(Team, u64)) {
     if team.is_alone() {
         return;
     }
     if !team.is_leader() {
         single_thread::before_idling();
     }
-    if stays {
-        runtime::call(Call::Stay).expect("a promise is never refused");
-        settings::putting_off(|| team.barrier());
-    } else {
-        team.barrier();
-    }
+    team.reduce(Meeting::End { others_stay: stays }, summon);
 }

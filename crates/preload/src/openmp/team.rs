@@ -8,10 +8,11 @@ use super::exports::call_site;
 use super::{allocate, decks, free};
 use crate::base::context::{MAIN, Solo, me};
 use crate::locks::new_instance;
-use crate::synchronisation::{insist, locked, signal};
-use lockclock::runtime;
+use crate::synchronisation::{insist, locked, signal, synchronise_until};
+use lockclock::runtime::{self, Deadline};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::call::{Barrier, Call, Question, Refusal};
+use lockclock_protocol::posted::Table;
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use rustc_hash::FxHashMap;
 use std::mem::MaybeUninit;
@@ -29,7 +30,7 @@ pub struct Guarded {
     pub turn: Turn,
 }
 
-/// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
+/// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock. Its [`Table`] follows it.
 #[repr(C)]
 struct Record {
     mailboxes: [Mailbox; 2],
@@ -40,6 +41,8 @@ struct Record {
 #[derive(Default)]
 pub struct History {
     barriers: u64,
+    /// Those of them that were the program's own, and could have had reductions.
+    pub meetings: u64,
     pub next_turn: Turn,
     pub deals: decks::History,
 }
@@ -66,7 +69,7 @@ impl Team {
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
         Self {
-            record: allocate(size_of::<Record>(), PAGE_SIZE).cast(),
+            record: allocate(size_of::<Record>() + Table::bytes(size), PAGE_SIZE).cast(),
             instance: new_instance(),
             leader: me(),
             size,
@@ -96,6 +99,7 @@ impl Team {
         HISTORIES.with(|histories| work(histories.entry(self.record).or_default()))
     }
 
+    /// One of the runtime's own. The program's [reduce](Self::reduce).
     pub fn barrier(self) {
         if !self.is_alone() {
             self.wait();
@@ -133,10 +137,23 @@ impl Team {
     }
 
     fn wait(self) {
-        self.history(|history| history.barriers += 1);
+        self.wait_until(None);
+    }
+
+    /// False if the deadline has passed, and this arrival has not counted.
+    pub fn wait_until(self, deadline: Option<Deadline>) -> bool {
         runtime::called_from(call_site());
         let barrier = Barrier::At { address: self.address(), count: self.size, instance: self.instance };
-        insist(Call::Ask(Question::Barrier(barrier)));
+        match synchronise_until(Call::Ask(Question::Barrier(barrier)), deadline) {
+            Err(Refusal::TimedOut) => return false,
+            outcome => outcome.expect("a team that loses a member ends the job"),
+        };
+        self.history(|history| history.barriers += 1);
+        true
+    }
+
+    pub fn table(self) -> Table {
+        Table { start: Address(self.address().0 + size_of::<Record>() as u64).page(), members: self.size }
     }
 
     /// Tries `attempt` under the team's lock until it gives something. Between tries it waits to be [woken](Self::wake).

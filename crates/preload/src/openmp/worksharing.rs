@@ -9,6 +9,7 @@ use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;
 use super::{Body, Function, allocate, free, team, with_task};
 use libc::c_void;
+use lockclock_protocol::posted::Meeting;
 
 /// Where a call puts a bound of the next iterations. A loop that the compiler schedules by itself has none.
 type Bound<'a> = Option<&'a mut u64>;
@@ -139,7 +140,7 @@ extern "C" fn end_copying_single(variables: *mut c_void) {
 
 /// It tells the forms that can be cancelled that they have not been.
 extern "C" fn barrier() -> bool {
-    team().barrier();
+    team().reduce(Meeting::Within, |_, _| unreachable!("all members go on"));
     false
 }
 

@@ -71,6 +71,7 @@ fn starting<R>(start: impl FnOnce() -> R) -> R {
 }
 
 fn fork_and_list(frames: Option<usize>) -> pid_t {
+    crate::atomics::finish_quietly();
     confinement::catch_up();
     settings::stop_if_astray();
     mappings::transfers::before_spawn();

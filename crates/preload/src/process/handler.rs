@@ -102,7 +102,7 @@ fn consider(call: SystemCall) -> Emulated {
     }
     // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
     if call.number != libc::SYS_rt_sigreturn {
-        atomics::kept::give_up_quietly();
+        atomics::finish_quietly();
     }
     confinement::catch_up();
     let row = system_calls::row(call.number);

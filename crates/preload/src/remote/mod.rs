@@ -93,6 +93,7 @@ pub fn ask_until<A: Carried, R: Carried>(
         return Some(runtime::privately(|| work(argument)));
     }
     let (head, deadline) = (encode_plain(work, argument), deadline.into());
+    synchronisation::before_rpc();
     Some(exchange(worker, |caller| caller.call(&head, &[]), &|| false, deadline)?.0)
 }
 
@@ -106,6 +107,7 @@ pub fn ask_briefly<A: Carried, R: Carried>(worker: WorkerId, work: fn(A) -> R, a
         caller.send(Kind::Brief.with(encode_plain(work, argument)));
         Some(Message { head: caller.receive()?.into_vec(), bulk: Vec::new() })
     };
+    synchronisation::before_brief_rpc();
     exchange(worker, call, &|| false, None).map(|(result, _)| result).or_else(|| await_end(worker))
 }
 
@@ -136,6 +138,7 @@ pub fn ask_with<A: Carried, R: Carried>(
     let copy = copy.as_deref().map(|copy| [copy]);
     let bulk = copy.as_ref().map_or(bulk, |copy| copy);
     let head = encode(work, argument);
+    synchronisation::before_rpc();
     exchange(worker, |caller| caller.call(&head, bulk), &interrupts, None).or_else(|| await_end(worker))
 }
 
@@ -175,7 +178,6 @@ fn exchange<R: Carried>(
     interrupts: &dyn Fn() -> bool,
     deadline: Option<Deadline>,
 ) -> Option<(R, Vec<u8>)> {
-    synchronisation::before_rpc();
     let exchange = || {
         let mut caller = Caller::new(locate(worker)?, interrupts, deadline);
         let Message { head, bulk } = call(&mut caller)?;

@@ -50,7 +50,7 @@ fn is_running(worker: WorkerId) -> bool {
 
 /// The thread may be waiting for what was just written, and its barriers must show what this one has saved.
 fn publish_before_waiting() {
-    crate::atomics::kept::give_up();
+    crate::atomics::finish();
     if runtime::inspect(|worker| worker.held().next().is_none()) {
         synchronisation::publish();
     } else {

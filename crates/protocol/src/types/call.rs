@@ -2,7 +2,7 @@
 
 use super::job::Place;
 use crate::{CondId, LockId, NodeId, WaitId, WorkerId};
-use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, Stamp};
+use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, PageMap, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -123,6 +123,8 @@ pub enum Call {
     /// Saves what was written before this lock was taken, under the others that are held, and publishes nothing. It is for
     /// memory that the lock's next holder may use anew, while those sections are still open.
     SaveOuter(LockId),
+    /// These pages are about to be used, so the node should fetch them all at once. It does not wait for them.
+    Foresee(PageMap),
     /// Answered by [`Answer::Alive`], without a message between nodes.
     Alive(WorkerId),
     /// A question for the job's registry. Barriers, spawns and leaving publish first.
@@ -152,7 +154,7 @@ pub enum Question {
     MarkScratch(Range<Page>),
     /// The end of all the address space dealt so far. Answered by [`Answer::Address`].
     Frontier,
-    /// Waits at a barrier. Answered by [`Answer::Passed`].
+    /// Waits at a barrier. Answered by [`Answer::Passed`], or after a deadline by [`Refusal::TimedOut`]: that arrival has not counted.
     Barrier(Barrier),
     /// Makes a mutex a publishing one on every node. The page logic asks this by itself.
     Publishing(LockId),
@@ -268,6 +270,8 @@ pub enum Answer {
     Windowed,
     /// The messages between nodes that have led here, one after another, since the worker last asked.
     Hops(u32),
+    /// The page that was touched for this is still absent, since it is [withheld](crate::worker::Worker::withhold).
+    Withheld(Access),
 }
 
 /// The bytes of a word that other workers have handed over, and hold back.

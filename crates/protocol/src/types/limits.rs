@@ -131,6 +131,19 @@ limits! {
     /// So many machines of a mesh tell each other of their arrivals directly. More do so in stages, of a hop each.
     widest_stage: usize = 16, 2;
 
+    // Posted updates.
+
+    /// A thread settles its log when that has so many bytes. Each time, the pages cross the network.
+    posted_bytes: usize = 64 << 20, 1500;
+    /// A page's updates are summed in a shadow, if they may be, once they have so many.
+    shadowed_bytes: usize = 2 << 10, 24;
+    /// A team's parcels are applied in slices once they have so many in all.
+    sliced_bytes: usize = 1 << 20, 300;
+    /// So many pages in a row go to one member then.
+    slice_pages: u64 = 64, 1;
+    /// The meetings after a reduction at which a team expects another.
+    expected_reductions: u64 = 64, 4;
+
     // Shards.
 
     /// Locks whose addresses differ only in so many low bits are in one shard.

@@ -10,7 +10,7 @@ use crate::LockId;
 use crate::types::call::{Call, Memory, Question};
 use crate::wire::request::Pass;
 use crate::wire::request::Request;
-use lockclock_memory::{Changes, Page, PageDiff};
+use lockclock_memory::{Changes, Page, PageDiff, PageMap};
 
 /// How far a worker's call has come.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +44,7 @@ pub struct Resumption {
     generation: u64,
     /// It may already have passed its next meeting.
     pass: Pass,
+    withheld: PageMap,
 }
 
 /// One step of a [`Resumption`].
@@ -59,9 +60,10 @@ impl Worker {
     /// How far its call has come, once its requests and its outcome have been polled.
     pub fn stance(&self) -> Stance {
         let blocked = |call, is_timed| Stance::Blocked { call, is_timed };
-        let barrier = |barrier| blocked(Call::Ask(Question::Barrier(barrier)), false);
+        let barrier = |barrier| blocked(Call::Ask(Question::Barrier(barrier)), true);
         match (&self.awaited, self.steps.back(), self.meetings.waiting) {
             _ if self.outcome.is_none() => Stance::Idle,
+            (Some(Step::Arrive(_) | Step::AwaitTeam(_)), ..) if self.deadline_passed => Stance::Busy,
             (None, None, Some((_, at))) | (&Some(Step::Arrive(at) | Step::AwaitTeam(at)), None, _) => {
                 barrier(at)
             }
@@ -123,12 +125,14 @@ impl Worker {
         let programs = programs.map(|section| (section.lock, section.is_cut)).collect();
         let partly_saved =
             self.writes.sections.iter().filter(|it| it.is_partly_saved).map(|it| it.lock).collect();
-        let expects_order = self.expects_order;
-        Resumption { steps, just_unlocked, programs, partly_saved, expects_order, generation, pass }
+        let (expects_order, withheld) = (self.expects_order, self.withheld.pages.clone());
+        Resumption { steps, just_unlocked, programs, partly_saved, expects_order, generation, pass, withheld }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
-    pub fn resume(&mut self, resumption: &Resumption) {
+    pub fn resume(&mut self, resumption: &Resumption, memory: &mut impl Memory) {
+        resumption.withheld.pages().for_each(|page| self.withhold(page, memory));
+        planted::bug!(WithholdingForgotten => self.withhold_nothing(memory));
         self.generation += resumption.generation + 1;
         self.meetings.pass = resumption.pass;
         self.expects_order = resumption.expects_order;

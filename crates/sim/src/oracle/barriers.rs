@@ -87,6 +87,21 @@ impl Oracle {
         round.brought.insert(id, (brought, earlier));
     }
 
+    /// An arrival has been refused for its deadline, so nobody can have passed on its strength.
+    pub(super) fn withdraw(&mut self, id: WorkerId, barrier: Barrier) {
+        let worker = self.worker_mut(id);
+        worker.has_only_stepped = false;
+        let count = 1 + usize::from(std::mem::take(&mut worker.is_back));
+        let rounds = self.barriers.0.get_mut(&barrier).expect("it was entered");
+        for round in rounds.iter_mut().rev().filter(|round| round.brought.contains_key(&id)).take(count) {
+            assert_eq!(
+                round.passed, 0,
+                "another has passed {barrier:?} before all had come, since {id:?} has withdrawn"
+            );
+            round.brought.remove(&id);
+        }
+    }
+
     pub(super) fn pass(&mut self, id: WorkerId, barrier: Barrier, outcome: Outcome) {
         let (broken, serial) = match outcome {
             Ok(Answer::Passed { serial }) => (false, serial),

@@ -12,7 +12,9 @@ impl Oracle {
     pub(crate) fn check_checkpoint(&self, pages: &BTreeMap<Page, PageBytes>) {
         let mut known = Knowledge::default();
         self.workers.iter().for_each(|worker| known.learn(&worker.known));
-        for page in BTreeSet::from_iter(self.history.pages().chain(pages.keys().copied())) {
+        // The program checks the others itself, also after going back.
+        let judged = pages.keys().copied().filter(|page| !self.unjudged.contains(page));
+        for page in BTreeSet::from_iter(self.history.pages().chain(judged)) {
             let bytes = pages.get(&page).unwrap_or(&[0; PAGE_SIZE]);
             self.check(format_args!("a checkpoint has"), page.start(), bytes, &known);
         }

@@ -471,7 +471,7 @@ impl Oracle {
             (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::UnlockOwn(_), Ok(Answer::Done)) => self.confirm(id),
-            (Call::Stay | Call::LeaveToOuter { .. }, Ok(Answer::Done)) => {}
+            (Call::Stay | Call::Foresee(_) | Call::LeaveToOuter { .. }, Ok(Answer::Done)) => {}
             (Call::Discard(pages), Ok(Answer::Done)) => self.discard(id, pages),
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),
@@ -489,6 +489,7 @@ impl Oracle {
 
     fn answer(&mut self, id: WorkerId, question: &Question, outcome: Outcome) {
         match (question, outcome) {
+            (&Question::Barrier(barrier), Err(Refusal::TimedOut)) => self.withdraw(id, barrier),
             (&Question::Barrier(barrier), _) => self.pass(id, barrier, outcome),
             (Question::Region { name, .. }, Ok(Answer::Address(address))) => {
                 let first = *self.regions.entry(name.clone()).or_insert(address);

@@ -8,6 +8,7 @@ use super::grid::Grid;
 use super::ledger::Ledger;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
+use super::reductions::Reductions;
 use super::rota::Rota;
 use super::scramble::Scramble;
 use super::shots::Shots;
@@ -65,6 +66,7 @@ enum Stage {
     Rota(Rota),
     Shots(Shots),
     Stack(Stack),
+    Reductions(Box<Reductions>),
     Ledger(Ledger),
 }
 
@@ -193,6 +195,15 @@ impl RandomProgram {
         }
     }
 
+    /// Has the workers post updates and reduce them before they do anything else. Their job must end with any of them.
+    pub fn begin_with_reductions(&mut self, limits: Limits, may_stay: bool) {
+        self.stages.truncate(2);
+        let dice = &mut Dice::new(self.seed.rotate_left(16));
+        let reductions = Reductions::draw(self.workers, limits, may_stay, &mut self.arena, dice);
+        tracing::info!("{reductions:?}");
+        self.stages.insert(1, Stage::Reductions(reductions.into()));
+    }
+
     /// Has most programs begin by marking scratch memory, without which a job that outlives its workers owns no page.
     pub fn begin_with_marks(&mut self) {
         let dice = &mut Dice::new(self.seed);
@@ -310,6 +321,7 @@ impl RandomProgram {
                 Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
                 Stage::Stack(stack) => stack.run(mix, self.everyone).await,
                 Stage::Ledger(ledger) => ledger.run(mix).await,
+                Stage::Reductions(reductions) => reductions.run(mix, self.everyone).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {

@@ -1,8 +1,9 @@
 //! What a simulated program can do. Programs are `async` functions, which stop at each load, store and call.
 
 use crate::Oracle;
-use lockclock_memory::{Address, Stamp};
-use lockclock_protocol::call::{Call, Outcome, Question};
+use lockclock_memory::{Address, Page, Stamp};
+use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question};
+use lockclock_protocol::posted::Update;
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
@@ -24,6 +25,20 @@ pub enum Step {
     /// Within one page. Bytes that would race are left out.
     Store(Address, Vec<u8>),
     Compute(Duration),
+    Posting(Posting),
+}
+
+/// What a thread that posts updates has its worker do.
+#[derive(Debug)]
+pub enum Posting {
+    /// Takes a page from the program.
+    Withhold(Page),
+    /// Gives all back.
+    WithholdNothing,
+    /// Lets it read one with these runs on top.
+    Show(Page, Vec<u32>),
+    /// Has that follow an update.
+    Amend(Update),
 }
 
 /// When a call's deadline passes.
@@ -157,6 +172,21 @@ impl Thread {
     /// Stores a number in 8 bytes.
     pub async fn set(&self, at: Address, value: u64) {
         self.store(at, &value.to_le_bytes()).await;
+    }
+
+    pub(super) async fn for_posting(&self, step: Posting) {
+        self.take(Step::Posting(step)).await;
+    }
+
+    /// Loads 8 bytes, or stores a `value` there. If their page is withheld, it gives the access that has faulted.
+    pub(super) async fn unless_withheld(&self, at: Address, value: Option<u64>) -> Result<u64, Access> {
+        self.take(value.map_or(Step::Load(at, 8), |value| Step::Store(at, value.to_le_bytes().into()))).await;
+        match self.mailbox.outcome.take() {
+            Some(Ok(Answer::Withheld(access))) => Err(access),
+            _ => Ok(value.unwrap_or_else(|| {
+                u64::from_le_bytes(self.mailbox.loaded.take().try_into().expect("8 were loaded"))
+            })),
+        }
     }
 
     /// Takes bytes out of use, if it can do that without a race.

@@ -173,15 +173,20 @@ impl Plan {
     }
 }
 
-/// Runs a random program.
-pub fn run(limits: Limits, signals: u32, mut dice: Dice) -> Tally {
+/// Runs a random program, which begins with reductions if it `has_reductions`.
+pub fn run(limits: Limits, signals: u32, has_reductions: bool, mut dice: Dice) -> Tally {
     let (workers, seed) = (draw_workers(&mut dice), dice.roll(0..=u64::MAX));
     let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
     setup.signals = signals;
     setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
     let mode = setup.job.mode;
     let draw = move || {
-        Rc::new(RandomProgram::draw(mode, workers, &mut Dice::new(seed)).with_discards().without_regions())
+        let mut program =
+            RandomProgram::draw(mode, workers, &mut Dice::new(seed)).with_discards().without_regions();
+        if has_reductions {
+            program.begin_with_reductions(limits, false);
+        }
+        Rc::new(program)
     };
     setup.unshareable = draw().draw_pages(&mut dice);
     let program = move || {

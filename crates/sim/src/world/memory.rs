@@ -102,6 +102,8 @@ enum Present {
 pub struct Pages {
     image: SharedImage,
     present: BTreeMap<Page, Present>,
+    /// The copies that cannot be stored to.
+    guarded: Vec<Page>,
     room: usize,
     /// Pages that are never mapped, as if they had private bytes.
     unshareable: Vec<Page>,
@@ -112,7 +114,14 @@ impl Pages {
     /// Memory that is crowded once `room` pages are present.
     pub fn new(image: SharedImage, room: usize, unshareable: Vec<Page>) -> Self {
         let image = SharedImage { is_workers: true, ..image };
-        Self { image, present: BTreeMap::new(), room, unshareable, written: Written::default() }
+        Self {
+            image,
+            present: BTreeMap::new(),
+            guarded: Vec::new(),
+            room,
+            unshareable,
+            written: Written::default(),
+        }
     }
 
     pub fn has(&self, page: Page) -> bool {
@@ -125,6 +134,7 @@ impl Pages {
             Some(Present::Mapped(Access::Read) | Present::Zeroes) if access == Access::Write => {
                 Err(Access::Write)
             }
+            Some(_) if access == Access::Write && self.guarded.contains(&page) => Err(access),
             Some(Present::Zeroes) => Ok([0; _]),
             Some(Present::Mapped(_)) => Ok(self.image.page(page)),
             Some(Present::Copy(bytes)) => Ok(**bytes),
@@ -170,8 +180,9 @@ impl Memory for Pages {
         Page(0)..Page(0)
     }
 
-    fn guard(&mut self, _: Page, is_guarded: bool) {
-        assert!(!is_guarded, "no simulated worker has its stores ordered");
+    fn guard(&mut self, page: Page, is_guarded: bool) {
+        self.guarded.retain(|&other| other != page);
+        self.guarded.extend(is_guarded.then_some(page));
     }
 
     fn map(&mut self, pages: Range<Page>, access: Access) {
@@ -224,6 +235,7 @@ impl Memory for Pages {
     }
 
     fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
+        self.guarded.retain(|page| !pages.contains(page));
         self.remove(pages, true);
         self.vacate(around);
     }

@@ -4,10 +4,10 @@ use super::handler::Handler;
 use super::memory::Pages;
 use super::pause::{Pause, Phase};
 use super::{Event, World};
-use crate::program::{Patience, Step, Task, Thread};
+use crate::program::{Patience, Posting, Step, Task, Thread, replay};
 use crate::trace;
 use lockclock_memory::{Address, Page};
-use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome};
+use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome, Refusal};
 use lockclock_protocol::job::Exit;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart::{barrier_of, doubles_of, note_pass};
@@ -384,6 +384,10 @@ impl World {
             State::Faulting(access, faults) if outcome == Ok(Answer::Watched) => {
                 self.watch(id, access, faults)
             }
+            State::Faulting(..) if matches!(outcome, Ok(Answer::Withheld(_))) => {
+                self.process(id).thread.mailbox.outcome.set(Some(outcome));
+                self.agenda.after(Duration::ZERO, Event::Resume(id));
+            }
             State::Faulting(access, faults) if outcome == Ok(Answer::Windowed) => {
                 self.access_window(id, access, faults)
             }
@@ -404,7 +408,7 @@ impl World {
                 self.agenda.after(Duration::ZERO, Event::Resume(id));
             }
             State::Calling(call, _) => {
-                if let Some(barrier) = barrier_of(&call) {
+                if let Some(barrier) = barrier_of(&call).filter(|_| outcome != Err(Refusal::TimedOut)) {
                     if self.process(id).worker.counts_pass() {
                         note_pass(&mut self.process(id).pause.passes, barrier);
                     }
@@ -451,6 +455,20 @@ impl World {
         };
         match step {
             Step::Compute(time) => self.agenda.after(time, Event::Resume(id)),
+            Step::Posting(step) => {
+                let Process { worker, memory, .. } = self.process(id);
+                match step {
+                    Posting::Withhold(page) => worker.withhold(page, memory),
+                    Posting::WithholdNothing => worker.withhold_nothing(memory),
+                    Posting::Show(page, runs) => {
+                        worker.show_withheld(page, |bytes| replay(&runs, bytes), memory)
+                    }
+                    Posting::Amend(it) => {
+                        worker.amend_shown(it.address.page(), |bytes| it.apply_to(bytes), memory)
+                    }
+                }
+                self.agenda.after(Duration::ZERO, Event::Resume(id));
+            }
             Step::Call(..) if self.allowance == 0 => {
                 self.process(id).state = State::Parked(step);
                 self.parked.push(id);

@@ -207,7 +207,7 @@ impl World {
             self.ward().frozen.remove(&id).expect("it was brought back");
         self.wake(id, Phase::Running);
         let process = self.process(id);
-        process.worker.resume(&resumption);
+        process.worker.resume(&resumption, &mut process.memory);
         process.thread.mailbox.fill(mail);
         self.tally.revived_holding += u64::from(self.processes[&id].worker.held().next().is_some());
         let Some((own, patience, call)) = blocked else {

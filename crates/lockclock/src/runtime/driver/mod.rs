@@ -19,7 +19,7 @@ use super::windows::Stretches;
 use super::{census, hints, inside, waiting};
 use lockclock_memory::PageMap;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question};
+use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::race::Label;
 use lockclock_protocol::request::{Reply, Request};
@@ -169,7 +169,12 @@ impl Driver {
         &mut self.memory
     }
 
-    /// The page logic with its memory, unless a call is in progress.
+    /// The page logic with its memory.
+    pub fn parts(&mut self) -> (&mut Worker, &mut SharedMemory) {
+        (&mut self.worker, &mut self.memory)
+    }
+
+    /// The same, unless a call is in progress.
     pub fn between_calls(&mut self) -> Option<(&mut Worker, &mut SharedMemory)> {
         self.current.is_none().then_some((&mut self.worker, &mut self.memory))
     }
@@ -513,7 +518,7 @@ impl Driver {
             is_passing: matches!(call, Call::Touch { .. } | Call::Alive(_)),
             may_be_left: may_be_left(&call),
             barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
-            yields_from: self.least_wait(&call).map(Deadline::after),
+            yields_from: self.least_wait(&call, deadline.is_some()).map(Deadline::after),
             complaint: None,
             impatience: None,
         });
@@ -529,10 +534,11 @@ impl Driver {
     ///
     /// To leave a wait and come back takes turns at its lock. Were that not rare, the waiters of a program with a fast
     /// timer would crowd out the one who is to wake them. So it is made rarer, the longer the lock took to get.
-    fn least_wait(&mut self, call: &Call) -> Option<Duration> {
+    fn least_wait(&mut self, call: &Call, has_deadline: bool) -> Option<Duration> {
         match call {
             Call::Ask(Question::Join(_)) => return Some(LEAST_WAIT),
             _ if !inside::holds_handlers() => {}
+            Call::Ask(Question::Barrier(_)) if has_deadline => return Some(LEAST_WAIT),
             Call::Lock(_) => self.asked_for_lock = Some(Instant::now()),
             Call::Wait { .. } | Call::Sleep(_) => {
                 let took = self.asked_for_lock.take().map_or(Duration::ZERO, |asked| asked.elapsed());
@@ -612,7 +618,7 @@ impl Driver {
             if let Some(marks) = &mut self.marks {
                 marks.end(&outcome, &mut self.line);
             }
-            if let Some(barrier) = call.barrier {
+            if let Some(barrier) = call.barrier.filter(|_| outcome != Err(Refusal::TimedOut)) {
                 if self.worker.counts_pass() {
                     restart::note_pass(&mut self.passes, barrier);
                 }

@@ -101,7 +101,7 @@ impl Driver {
 
     /// Begins the blocked call again.
     pub fn resume(&mut self, resumption: Resumption) {
-        self.worker.resume(&resumption.logic);
+        self.worker.resume(&resumption.logic, &mut self.memory);
         if let Some((number, call, deadline)) = resumption.blocked {
             self.begun = number - 1;
             self.begin(&mut Turn::Waiting(call, deadline));

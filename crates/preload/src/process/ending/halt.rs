@@ -161,7 +161,7 @@ pub fn obey() -> ! {
     STATE.with(|state| state.progress = Progress::Halted);
     // Other threads would wait for that lock where they cannot halt.
     if !runtime::is_in_call() {
-        atomics::kept::give_up_quietly();
+        atomics::finish_quietly();
     }
     runtime::ordering::retire();
     let (order, flushes_files) = loop {

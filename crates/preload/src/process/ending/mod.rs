@@ -123,7 +123,7 @@ pub fn finish(manner: Manner) {
         if !is_alone() && !claim() {
             halt::obey();
         } else if can_call {
-            atomics::kept::give_up_quietly();
+            atomics::finish_quietly();
             conduct(order, me(), manner.status == Some(0));
         } else {
             find_stand_in(order, manner);

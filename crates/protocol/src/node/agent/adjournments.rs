@@ -3,7 +3,7 @@
 //! Why it is safe. A worker whose arrival is counted may run only once it has no mesh, since a mesh takes its members to be asleep.
 //! Its arrival is then the registry's, and is sent again in a new epoch. Its answer is kept here until the worker asks for it. The registry
 //! keeps one answer for each worker, so another question waits for that one, and has the arrival *withdrawn* to hasten it. If it was
-//! withdrawn before its team had met, the worker arrives again.
+//! withdrawn before its team had met, the worker arrives again. An arrival whose deadline has passed is withdrawn in the same way, and is refused.
 
 use super::Agent;
 use super::client::{Publication, Sequel, Task};
@@ -60,15 +60,25 @@ impl Agent {
 
     /// Tells whether a worker's question must wait for the answer to its adjourned arrival, and if so has that withdrawn.
     pub(super) fn must_withdraw(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
-        let client = self.clients.of(worker);
-        let Some((_, answer @ None)) = &mut client.adjourned else { return false };
-        if self.arrivals.is_unsent(worker) {
-            self.arrivals.withdraw(worker);
-            *answer = Some(Err(Refusal::Busy));
-            return false;
+        let Some((barrier, None)) = self.clients.of(worker).adjourned else { return false };
+        let is_withdrawn = self.withdraw(worker, cx);
+        if is_withdrawn {
+            self.clients.of(worker).adjourned = Some((barrier, Some(Err(Refusal::Busy))));
         }
-        // It may be sent more than once, as it must be in a new epoch.
-        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Withdraw(worker, client.asked)]));
-        true
+        !is_withdrawn
+    }
+
+    /// Takes back an arrival that no mesh has. False if the registry has it, which will refuse it as busy unless the team has met.
+    pub(super) fn withdraw(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
+        let is_unsent = self.arrivals.is_unsent(worker);
+        planted::bug!(WithdrawnArrivalCounts if self.clients.of(worker).is_withdrawing => return true);
+        if is_unsent {
+            self.arrivals.withdraw(worker);
+        } else {
+            // It may be sent more than once, as it must be in a new epoch.
+            let number = self.clients.of(worker).asked;
+            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Withdraw(worker, number)]));
+        }
+        is_unsent
     }
 }

@@ -103,6 +103,8 @@ pub(crate) struct Client {
     pub waiter: Waiter,
     /// It wants to [adjourn](super::adjournments) its wait at a barrier.
     pub is_adjourning: bool,
+    /// It wants to take its arrival there back.
+    pub is_withdrawing: bool,
     /// The barrier at which it has, and the answer once that has come.
     pub adjourned: Option<(Barrier, Option<Outcome>)>,
     /// It has run since it arrived there, and may have used locks that the barrier has not written back.

@@ -6,7 +6,7 @@ use crate::WorkerId;
 use crate::barrier::{MeshEvent, Passage, Permission, Wishes};
 use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
-use crate::types::call::{Answer, Barrier, Outcome, Question};
+use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::types::job::{Death, Ending, Mode};
 use crate::wire::request::{Done, Pass};
 use crate::wire::{Arrival, ToCoordinator};
@@ -101,6 +101,10 @@ impl Agent {
                 Client { asked, .. } if asked != number => {}
                 Client { adjourned: Some((_, ref mut answer @ None)), .. } => {
                     *answer = Some(outcome);
+                    self.advance(worker, cx);
+                }
+                Client { task: Task::Answer(Question::Barrier(_)), .. } if outcome == Err(Refusal::Busy) => {
+                    self.clients.of(worker).task = Task::Wake(Some(Err(Refusal::TimedOut)));
                     self.advance(worker, cx);
                 }
                 Client { task: Task::Answer(Question::Barrier(barrier)), .. } => {

@@ -152,6 +152,11 @@ impl Agent {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Alive(!self.clients.has_retired(other))), pages, cx);
             }
+            Request::Foresee(pages) => {
+                self.pages.foresee(&pages, cx);
+                let pages = self.pages.take_back(worker, false, cx);
+                self.reply(worker, Ok(Answer::Done), pages, cx);
+            }
             Request::Refresh => {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
@@ -206,6 +211,9 @@ impl Agent {
             | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => {
                 *sequel = Sequel::Refuse(Refusal::TimedOut)
             }
+            Task::Publish(Publication { sequel: Sequel::Arrive(..), .. })
+            | Task::Publishing(Sequel::Arrive(..))
+            | Task::Answer(Question::Barrier(_)) => self.clients.of(worker).is_withdrawing = true,
             Task::AwaitBytes(_) => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
             Task::Sleep(wait) => {
                 self.clients.of(worker).waiter.dequeue(worker, wait, cx);

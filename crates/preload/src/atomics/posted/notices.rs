@@ -1,0 +1,101 @@
+//! What threads tell each other so that updates are not posted: the locks that are taken in earnest, and the words that are polled.
+//!
+//! Only speed depends on the second. A thread that polls a word would wait long for each posted update, so it lists that word.
+
+use super::own_thread::{OwnThread, run};
+use crate::atomics::{self, off_shared_stack, runs};
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{Flag, Solo};
+use crate::synchronisation;
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::posted::{Commons, Names};
+use std::collections::BTreeSet;
+
+/// Further ones are not listed.
+const MOST_POLLED: usize = 128;
+/// A thread polls a word if it is found loading it twice within so many samples.
+const SAMPLES_KEPT: usize = 4;
+
+#[repr(C)]
+struct Notices {
+    names: [u8; Names::BYTES],
+    polled: List<Address, MOST_POLLED>,
+}
+
+// SAFETY: zeroes are no marks, and an empty list.
+static NOTICES: Record<Notices> = unsafe { Record::at(Place::Posted) };
+/// Whether the thread's next atomic load is to be looked at.
+static WANTS_SAMPLE: Flag = Flag::new();
+static OWN: Solo<Own> = Solo::new();
+
+#[derive(Default)]
+struct Own {
+    samples: [usize; SAMPLES_KEPT],
+    /// The locks that this thread has taken in earnest.
+    taken: BTreeSet<LockId>,
+}
+
+pub fn commons() -> Commons {
+    Commons { lock: runs::lock(), names: Names(Address(NOTICES.pointer().addr() as u64)) }
+}
+
+/// For a thread that is about to publish, and to take a lock whose sections others might post. Tells whether that is its first time.
+pub fn before_first_section(name: LockId) -> bool {
+    let is_first = OWN.with(|own| own.taken.insert(name));
+    if is_first {
+        run(commons().names.before_first_section(name, &mut OwnThread));
+    }
+    is_first
+}
+
+/// If so, this must follow once it has the lock.
+pub fn begin_first_section(name: LockId) {
+    if atomics::has_company() {
+        off_shared_stack(move || run(commons().begin_first_section(name, &mut OwnThread)));
+    }
+}
+
+pub(super) fn is_taken(name: LockId) -> bool {
+    run(commons().names.is_taken(name, &mut OwnThread))
+}
+
+pub(super) fn polled_words() -> List<Address, MOST_POLLED> {
+    NOTICES.glance_at(|notices| notices.polled.clone())
+}
+
+/// Whether a word is polled, and whether any of its page is.
+pub(super) fn polled(word: Address) -> (bool, bool) {
+    NOTICES.glance_at(|it| (it.polled.contains(&word), it.polled.iter().any(|it| it.page() == word.page())))
+}
+
+pub(super) fn ask_for_sample() {
+    WANTS_SAMPLE.set(runs::have_one_lock());
+}
+
+#[inline(always)]
+pub(super) fn wants_sample() -> bool {
+    WANTS_SAMPLE.get()
+}
+
+/// Looks at an atomic load of a shared word, if a sample is wanted.
+pub(super) fn sample(word: usize) {
+    if !WANTS_SAMPLE.replace(false) || !atomics::has_company() || runtime::in_handler() {
+        return;
+    }
+    let is_again = OWN.with(|own| {
+        let is_again = own.samples.contains(&word);
+        own.samples.rotate_right(1);
+        own.samples[0] = word;
+        is_again
+    });
+    let word = Address(word as u64);
+    let is_wanted = move |notices: &Notices| !notices.polled.is_full() && !notices.polled.contains(&word);
+    if is_again && NOTICES.glance_at(is_wanted) && runtime::inspect(|worker| worker.held().next().is_none()) {
+        off_shared_stack(move || {
+            NOTICES.with(|notices| notices.polled.extend(is_wanted(notices).then_some(word)));
+            synchronisation::publish();
+        });
+    }
+}

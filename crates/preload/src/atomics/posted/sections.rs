@@ -1,0 +1,108 @@
+//! Additive sections, which run without their locks. Their updates join the log together, at their ends.
+
+use super::{
+    State, make_ready, may_post, note_log, notices, own_thread, pen, rounding, settle, with_state, withhold,
+};
+use crate::atomics::word::Word;
+use crate::atomics::{self, off_shared_stack, runs};
+use crate::base::context::{Flag, IS_PROGRAMS};
+use crate::base::stop;
+use crate::synchronisation;
+use lockclock::runtime::{self, withheld};
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::LockId;
+use lockclock_protocol::posted::Update;
+
+static IS_OPEN: Flag = Flag::new();
+
+/// Begins one, unless its lock must be taken.
+pub fn begin(name: LockId) -> bool {
+    let may = atomics::has_company()
+        && runs::have_one_lock()
+        && rounding().is_some()
+        && off_shared_stack(move || may_post() && !notices::is_taken(name) && make_ready());
+    if may {
+        // The pen is closed, and takes this section's updates from now on.
+        with_state(|_| pen::forget_pages());
+        IS_OPEN.set(true);
+    }
+    may
+}
+
+/// Whether the caller is in one. A handler that has interrupted it is not.
+#[inline(always)]
+pub fn is_open() -> bool {
+    IS_OPEN.get() && IS_PROGRAMS.get() && !runtime::in_handler()
+}
+
+/// Takes its updates of words in a row.
+#[inline(always)]
+pub fn post(first: &Update, operands: impl ExactSizeIterator<Item = u128> + Clone) {
+    let (page, bytes) = (first.address.page(), first.kind.bytes());
+    let is_aligned = first.address.0.is_multiple_of(bytes as u64);
+    let is_row = is_aligned
+        && first.address.offset() + operands.len() * bytes <= PAGE_SIZE
+        && !first.kind.operation().is_fused();
+    let post_freely = |state: &mut State| {
+        let is_free = state.section.takes_freely(page);
+        if is_free {
+            state.section.post_row(first, operands.clone().map(|operand| operand as u64));
+            state.open_pen(page, true);
+        }
+        is_free
+    };
+    if !is_row || !with_state(post_freely) {
+        for (address, operand) in (first.address.0..).step_by(bytes).map(Address).zip(operands) {
+            post_slowly(Update { address, operand, ..*first }, is_aligned);
+        }
+    }
+}
+
+#[inline(never)]
+fn post_slowly(update: Update, is_aligned: bool) {
+    let (word, bytes) = (update.address.0 as usize, update.kind.bytes());
+    if !atomics::is_contested(word) {
+        // SAFETY: the program asks for this update.
+        unsafe { Word::new(word, bytes) }.update(|old| Some(update.apply(old as u64).into()));
+    } else if word % PAGE_SIZE + bytes > PAGE_SIZE {
+        stop(format_args!(
+            "updated a number at {word:#x}, which is not aligned as its type says; declare it packed"
+        ));
+    } else if is_aligned {
+        with_state(move |state| state.section.post(&update));
+    } else {
+        with_state(move |state| state.section.post_unaligned(&update));
+    }
+}
+
+/// Ends it. `stack` is the program's stack pointer.
+pub fn end(name: LockId, stack: usize) {
+    off_shared_stack(move || {
+        let pages = with_state(|state| {
+            pen::forget_pages();
+            IS_OPEN.set(false);
+            state.section.pages()
+        });
+        if pages.is_empty() {
+            return;
+        }
+        // What the thread has printed must come first, and the log may be settled where no service can be called.
+        synchronisation::before_joining_run();
+        let polled = notices::polled_words();
+        // No interrupt may settle the log in between.
+        runtime::privately(|| {
+            let may_wait = pages.pages().all(|page| withhold(page, stack));
+            let is_polled = with_state(|State { log, section, .. }| {
+                for page in pages.pages() {
+                    withheld::amend(page, |bytes| own_thread::replay(&section.show(page), bytes));
+                }
+                log.add_section(name, section);
+                polled.iter().any(|&word| log.updates(word))
+            });
+            note_log();
+            if !may_wait || is_polled {
+                settle();
+            }
+        });
+    });
+}

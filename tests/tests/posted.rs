@@ -1,0 +1,108 @@
+//! Posted updates: reductions, relaxed atomics and additive sections of marked OpenMP programs.
+
+use lockclock_tests::{Running, Sandbox, installed};
+use std::path::{Path, PathBuf};
+
+const THREADS: u32 = 6;
+
+fn compile(sandbox: &Sandbox, source: &str, flags: &str) -> PathBuf {
+    let flags = Vec::from_iter(flags.split_whitespace().chain(["-fopenmp"]));
+    sandbox.compile_marked(&format!("tests/programs/openmp/{source}"), &flags)
+}
+
+/// What a program prints, natively if there are no `options`.
+fn output(sandbox: &Sandbox, options: Option<&str>, program: &Path, argument: &str) -> String {
+    let mut command = match options {
+        Some(options) => sandbox.lockclock(&format!("run --nodes 3 --workers-per-node 2 {options} --")),
+        None => sandbox.command("env"),
+    };
+    command.arg(program).args(argument.split_whitespace());
+    command
+        .env("OMP_NUM_THREADS", THREADS.to_string())
+        .env("OMP_STACKSIZE", "16M")
+        .env("OMP_WAIT_POLICY", "passive");
+    Running::start(&mut command).finish().success()
+}
+
+/// Asserts that a job prints what the plain compiler's program does natively.
+#[track_caller]
+fn compare(source: &str, flags: &str, arguments: &[&str]) {
+    let (plain, marked) = (Sandbox::new(), Sandbox::new());
+    let all_flags = Vec::from_iter(flags.split_whitespace().chain(["-fopenmp"]));
+    let reference = plain.compile_plain(&format!("tests/programs/openmp/{source}"), &all_flags);
+    let program = compile(&marked, source, flags);
+    for argument in arguments {
+        let expected = output(&plain, None, &reference, argument);
+        assert_eq!(output(&marked, None, &program, argument), expected, "natively, with {flags}");
+        assert_eq!(output(&marked, Some("--run-ahead"), &program, argument), expected, "with {flags}");
+    }
+}
+
+#[test]
+fn every_form_of_update_gives_the_native_bits() {
+    for flags in ["-O0", "-O2 -no-pie -fno-pie", "-Os -fPIC -g", "-O3 -march=native"] {
+        compare("posted_forms.c", flags, &["", "unproved"]);
+    }
+}
+
+#[test]
+fn so_it_does_in_cpp_and_fortran() {
+    for flags in ["-O2", "-O3 -march=native -ffast-math"] {
+        if installed(&["c++"]) {
+            compare("posted_forms.cpp", flags, &[""]);
+        }
+        if installed(&["gfortran"]) {
+            compare("posted_forms.f90", flags, &[""]);
+        }
+    }
+}
+
+#[track_caller]
+fn are_right(flags: &str, options: &[&str], stories: &[&str]) {
+    let sandbox = Sandbox::new();
+    let program = compile(&sandbox, "posted_stories.c", flags);
+    for (options, story) in
+        options.iter().flat_map(|options| stories.iter().map(move |story| (options, story)))
+    {
+        assert_eq!(output(&sandbox, Some(options), &program, story), "right\n", "{story} with {options}");
+    }
+}
+
+const MODES: [&str; 2] = ["--run-ahead", "--on-failure stop --consistency entry"];
+
+#[test]
+fn a_thread_finds_its_own_updates_and_the_next_user_of_a_block_finds_none() {
+    are_right("", &MODES, &["own_words", "freed"]);
+}
+
+#[test]
+fn an_update_that_is_awaited_takes_effect_after_its_threads_writes() {
+    are_right("", &MODES, &["awaited"]);
+}
+
+#[test]
+fn no_update_is_lost_beside_real_sections_outsiders_and_other_teams() {
+    are_right("", &MODES, &["mixed_sections", "outsider", "nested"]);
+}
+
+#[test]
+fn nor_beside_signal_handlers() {
+    are_right("", &MODES[..1], &["handlers"]);
+}
+
+#[test]
+fn an_image_is_stacked_in_slices_and_in_shadows() {
+    are_right("", &MODES, &["image"]);
+    are_right("-O3 -ffast-math", &MODES[..1], &["image"]);
+}
+
+/// Each of its 16 million atomics would otherwise be made under a lock, 256 to a section.
+#[test]
+fn a_stack_by_atomics_takes_few_sections() {
+    let sandbox = Sandbox::new();
+    let program = compile(&sandbox, "posted_stories.c", "");
+    assert_eq!(output(&sandbox, Some("--run-ahead --report report.json"), &program, "image"), "right\n");
+    let report: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
+    assert!(report["sections"].as_u64().unwrap() < 1000, "{report}");
+}
