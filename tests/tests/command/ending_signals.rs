@@ -150,7 +150,7 @@ fn a_job_that_restarts_goes_on_when_mains_machine_shuts_down() {
     await_lines(&jobs, "ready\n", 1);
     kill(&sandbox, "TERM", &format!("-{}", jobs[0].pid()));
     assert_eq!(jobs.remove(0).finish().stdout, "");
-    await_lines(&jobs, "was lost", 1);
+    await_lines(&jobs, "has had SIGTERM; going back", 1);
     fs::write(sandbox.path("stop"), "").unwrap();
     assert!(jobs.into_iter().map(|job| job.finish().success()).collect::<String>().ends_with("done\n"));
 }
