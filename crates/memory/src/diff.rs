@@ -258,6 +258,18 @@ impl PageDiff {
         }
     }
 
+    /// Whether [`Self::drop_covered`] would leave nothing.
+    pub fn is_covered(&self, by: &Self) -> bool {
+        let mut later = Bitmap::EMPTY;
+        let mut rivals = by.layers.iter().rev().peekable();
+        self.layers.iter().rev().all(|layer| {
+            while let Some(rival) = rivals.next_if(|rival| rival.stamp >= layer.stamp) {
+                later.add(&rival.mask);
+            }
+            layer.mask.bits().iter().zip(&later.0[layer.mask.span()]).all(|(own, theirs)| own & !theirs == 0)
+        })
+    }
+
     /// This diff's bytes in each aligned 8-byte word in which `other` has a byte.
     #[must_use]
     pub fn in_words_of(&self, other: &Self) -> Self {

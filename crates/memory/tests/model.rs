@@ -176,6 +176,8 @@ proptest! {
         pair.check_part(pair.diff.stamped_after(stamp), |_, byte| byte.stamp > stamp);
         let mut rest = pair.diff.clone();
         rest.drop_covered(&other.diff);
+        assert_eq!(pair.diff.is_covered(&other.diff), rest.is_empty());
+        assert!(pair.diff.is_covered(&pair.diff));
         pair.check_part(rest, |at, byte| other.model.get(&at).is_none_or(|rival| rival.stamp < byte.stamp));
     }
 

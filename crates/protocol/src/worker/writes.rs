@@ -47,6 +47,16 @@ pub(super) struct Section {
 }
 
 impl Section {
+    fn bound_on(&self, page: Page) -> Option<&PageDiff> {
+        self.pages.get(&page)?.as_deref()
+    }
+
+    /// Those of some unreleased bytes of a page that are not bound to it.
+    fn outside(&self, page: Page, mut diff: PageDiff) -> PageDiff {
+        self.bound_on(page).inspect(|bound| diff.drop_covered(bound));
+        diff
+    }
+
     /// The runs of bytes that are bound to it.
     pub fn written(&self) -> impl Iterator<Item = Range<Address>> {
         self.pages.iter().flat_map(|(page, diff)| {
@@ -121,7 +131,13 @@ impl Writes {
     pub fn wants_stores_to(&self, page: Page) -> bool {
         self.wants_stores()
             && self.sections.last().is_some_and(|it| it.watched < MOST_WATCHED || !it.unseen.contains(&page))
-            && self.outside(self.sections.last(), page).is_some()
+            && self.unreleased.get(page).is_some_and(|diff| {
+                !self
+                    .sections
+                    .last()
+                    .and_then(|it| it.bound_on(page))
+                    .map_or(diff.is_empty(), |it| diff.is_covered(it))
+            })
     }
 
     /// How many instructions of the innermost section have been watched.
@@ -138,15 +154,19 @@ impl Writes {
     pub fn note_store(&mut self, range: &Range<Address>, stamp: Stamp, is_on_stack: bool) {
         planted::bug!(TornWord => return);
         let page = range.start.page();
-        let Some(outer) = self.outside(self.sections.last(), page) else { return };
+        let (Some(unreleased), Some(innermost)) = (self.unreleased.get(page), self.sections.last()) else {
+            return;
+        };
         let (start, end) =
             (range.start.offset(), range.start.offset() + (range.end.0 - range.start.0) as usize);
+        // Each watched store has a stamp of its own, so to copy the whole diff for each would take quadratic time.
+        let near = unreleased.in_words_of(&PageDiff::written(start, &[0; PAGE_SIZE][start..end], stamp));
+        let outer = innermost.outside(page, near.clone());
         let is_met = |&(at, run): &(usize, &[u8])| at < end && start < at + run.len();
         let builds = !is_on_stack && outer.runs().any(|run| is_met(&run));
         for index in (1..self.sections.len()).filter(|_| builds) {
-            let earlier = self.outside(self.sections.get(index), page);
-            self.sections[index].builds_on_outer |=
-                earlier.is_some_and(|it| it.runs().any(|run| is_met(&run)));
+            let section = &mut self.sections[index];
+            section.builds_on_outer |= section.outside(page, near.clone()).runs().any(|run| is_met(&run));
         }
         for (at, run) in outer.runs().filter(is_met) {
             let bytes = &run[start.saturating_sub(at)..run.len().min(end - at)];
@@ -174,10 +194,8 @@ impl Writes {
 
     /// A page's unreleased bytes that are not bound to a section, if there are any.
     fn outside(&self, section: Option<&Section>, page: Page) -> Option<PageDiff> {
-        let mut diff = self.unreleased.get(page)?.clone();
-        if let Some(Some(bound)) = section.and_then(|section| section.pages.get(&page)) {
-            diff.drop_covered(bound);
-        }
+        let diff =
+            section.into_iter().fold(self.unreleased.get(page)?.clone(), |diff, it| it.outside(page, diff));
         (!diff.is_empty()).then_some(diff)
     }
 
