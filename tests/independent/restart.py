@@ -115,7 +115,7 @@ class RestartingJob(Job):
 
     def inflict(self, kind):
         time.sleep(self.random.uniform(0, 1))
-        nodes = [node for node in wait_until("the job runs", self.nodes) if node["workers"]]
+        nodes = wait_until("the job runs", lambda: [node for node in self.nodes() if node["workers"]])
         host = self.random.choice([nodes[0], self.random.choice(nodes)])["host"]
         if kind == KILL_MAIN:
             wait_until("a checkpoint is whole", self.last_checkpoint)
