@@ -1646,6 +1646,26 @@ fn devito_weathers_them_with_a_kernel_that_it_has_compiled() {
     }
 }
 
+/// What has been dealt is kept by `main`'s process, and a checkpoint may come between any two of its answers.
+#[test]
+fn no_chunk_block_or_random_number_is_dealt_twice_after_going_back() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/openmp/dealt.c", &["-fopenmp"]);
+    let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./dealt"));
+    job.eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
+    let two_more_checkpoints = || {
+        let before =
+            await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
+        await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(before + 2))
+    };
+    kill_mains_machine(&two_more_checkpoints());
+    await_status(&sandbox, "a restart", |it| it["restarts"].as_u64() >= Some(1));
+    two_more_checkpoints();
+    fs::write(sandbox.path("enough"), "").unwrap();
+    job.finish().success();
+}
+
 #[test]
 fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
     let sandbox = Sandbox::new();
