@@ -37,9 +37,7 @@ pub const TICK: c_int = INTERRUPT_SIGNAL;
 /// A thread that does not synchronise is shown the news after so many ticks, and passes on its writes after so many.
 const TICKS_PER_REFRESH: u32 = 16;
 const TICKS_PER_PUBLICATION: u32 = 256;
-/// It has that long for each megabyte that it may have written, up to so many. A node merges 80 a second, if others write them too.
-const MOST_MEGABYTES: usize = 64;
-/// Likewise for the news, which then comes every 16 s.
+/// Both grow with the megabytes that it may have written. The news then comes at least every 16 s.
 const MOST_MEGABYTES_FOR_NEWS: usize = 256;
 /// A loop has several instructions, and a tick may come at any of them.
 const STATES_KEPT: usize = 32;
@@ -254,16 +252,12 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
 
 /// Each stale page that it gives up and still writes must be fetched again. Where stores are ordered, a plain load may be an atomic one.
 fn is_refresh_due(quiet_ticks: u32) -> bool {
-    let periods = megabytes_written().min(MOST_MEGABYTES_FOR_NEWS).next_power_of_two();
+    let periods = ticks::megabytes_written().min(MOST_MEGABYTES_FOR_NEWS).next_power_of_two();
     runtime::ordering::has_begun() || ((quiet_ticks / TICKS_PER_REFRESH) as usize).is_multiple_of(periods)
 }
 
-fn megabytes_written() -> usize {
-    runtime::inspect(|worker| worker.unpublished_bytes()) >> 20
-}
-
 fn is_publication_due(quiet_ticks: u32) -> bool {
-    (quiet_ticks / TICKS_PER_PUBLICATION) as usize >= megabytes_written().min(MOST_MEGABYTES)
+    u64::from(quiet_ticks / TICKS_PER_PUBLICATION) >= ticks::least_rest().as_secs()
 }
 
 /// A handler that runs for long may be waiting for the answer to a store of its own.

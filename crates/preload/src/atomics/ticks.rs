@@ -1,17 +1,31 @@
-//! A timer that sends a thread the signal of interrupts now and then.
+//! A timer that sends a thread the signal of interrupts now and then, and how often that may make it publish.
 
 use crate::base::context::Flag;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
+use std::time::Duration;
 
 /// The timer counts the thread's processor time, so it never ends a sleep.
 const TICK_NANOSECONDS: i64 = 4_000_000;
+
+const LONGEST_REST: Duration = Duration::from_secs(64);
 
 static ARE_RUNNING: Flag = Flag::new();
 
 pub(super) fn are_running() -> bool {
     ARE_RUNNING.get()
+}
+
+/// About how many the thread's next publication must look at.
+pub(super) fn megabytes_written() -> usize {
+    runtime::inspect(|worker| worker.unpublished_bytes()) >> 20
+}
+
+/// How long it should compute before a publication that the program has not asked for: a second for each of those. A node merges 80 a
+/// second if others write them too, so that costs about a hundredth.
+pub(super) fn least_rest() -> Duration {
+    Duration::from_secs(megabytes_written() as u64).min(LONGEST_REST)
 }
 
 /// Starts the calling thread's. False if there is none to be had.

@@ -22,7 +22,8 @@ use lockclock_protocol::posted::{self, Log, Update};
 use lockclock_sys::clock;
 use std::time::Duration;
 
-/// No update waits longer, though no thread seems to be polling for it. To settle publishes all that the thread has written.
+/// No update waits longer, though no thread seems to be polling for it. But to settle publishes all that the thread has written, so one
+/// that has written much has its [rest](ticks::least_rest) too.
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// A log that its own thread's accesses end sooner than this has not paid.
 const SHORT_LIFE: Duration = Duration::from_millis(10);
@@ -196,7 +197,8 @@ pub fn is_due(log: &Log) -> bool {
 
 fn has_waited_enough(log: &Log, begun: Duration, polled: &[Address]) -> bool {
     // The clock is another machine's if the job has gone back.
-    clock::now().abs_diff(begun) >= LONGEST_DELAY || polled.iter().any(|&word| log.updates(word))
+    let waited = clock::now().abs_diff(begun);
+    waited >= LONGEST_DELAY && waited >= ticks::least_rest() || polled.iter().any(|&word| log.updates(word))
 }
 
 /// Applies the log, if the caller is the program's thread and has one. That calls no service.
