@@ -54,3 +54,9 @@ Round trips are from `lockclock_hops` ([2751](2751-counting-round-trips.md)).
 | With one first `malloc` and a store | 4 to 10; 4 to 16 | 2 to 3 |
 | With 1,000 later `malloc`s and `free`s | 5; 4 | 1 |
 | `migrate --frequencies 128 --work 1000 --ramp 1 --progress 0`, on 8 nodes | 2,521 MB | 282 MB |
+
+A posted update's bound of 5 s was the last unasked publication, and now grows alike. On a machine so loaded that `migrate --frequencies 480 --work 400` took 110 s, that cut it from 2,844 to 1,083 MB, of which about 800 are the one publication that is left.
+
+## What is left
+
+A block of over 256 MB still takes the lock, since a forked child must find its size, and can ask nobody. So does a block that another thread has used.
