@@ -23,4 +23,9 @@ The second was a surprise: the design had put all four trips down to the first.
 `exit` flushes streams one after another, and that shows only where two lead to one file. So a halted thread reports the inodes for which it has bytes, and waits. Those whose files no later thread shares then flush together.
 To let every thread with any buffered byte take a turn lost: a log for each thread is ordinary. It was argued, and not built.
 
+## The scan for atomics
+
+Before its first thread, `main` decodes each unmarked library. With FFTW that takes 0.04 s of processor time, and with OpenBLAS 0.41. The result for a file with 4 MB of code is now kept in `/var/tmp`, and the next job takes 0.03 s.
+The build ID alone lost as its name, since a patched file keeps that. The home folder lost too: on a cluster that is a file server, which every rank would wait for.
+
 **Left.** Under `--on-failure stop` each start is logged on a second machine, which is two trips a thread.

@@ -18,7 +18,8 @@ The last column also has a heap that takes no lock, which is worth about one tri
 
 - **Probes.** The window began at 8 pages and grew by half, since a wrong guess costs bytes. For a blank page it does not, so a probe asks 257 to 4,096 pages ahead, and the home leaves out all others.
 - **Streams.** The node tells an allocation's bounds from the address. A reader that has passed four pages from the start of another node's array is sent 8 MB. One that began in the middle is sent four times what it has passed,
-  but nothing beyond its share of a static loop. So `gradient` sends less than before, where a fixed window of 8 MB had sent four times as much.
+  but nothing beyond its share of a static loop.
+  `gradient` then sends 37 MB for 42 on 8 nodes of one thread, and 33 for 27 with two: its records are now fetched whole where their diffs came. A fixed window of 8 MB had sent four times as much.
 - **A tree of relays.** A chain is 15 hops deep on 16 nodes. It stays for runs of over 8 MB, where a tree would halve the rate.
 - **Zeroes for a page that is being filled.** Threads that write rows among each other borrowed each other's rows, to which they were not entitled.
 - **No diffs for a node that writes many of another's pages.** Each writer of such rows was sent every other's diffs: 383 MB of the 567. A node that does use them subscribes at its second fault.

@@ -23,6 +23,7 @@ pub mod posted;
 pub mod ranks;
 pub mod runs;
 mod scan;
+mod scan_cache;
 mod sites;
 mod source;
 pub mod spinning;

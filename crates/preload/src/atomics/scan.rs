@@ -15,7 +15,7 @@ use std::ops::Range;
 const REACH: usize = 5;
 
 /// What an instruction that traps is for.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Kind {
     Fence,
     /// A compare-and-swap of the result of floating-point arithmetic.

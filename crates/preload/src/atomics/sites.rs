@@ -4,7 +4,8 @@
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
 use super::code::{bytes, decoder};
-use super::scan::{self, Atomics, Kind};
+use super::scan::{Atomics, Kind};
+use super::scan_cache;
 use super::unblocking;
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Definition, Object};
@@ -69,7 +70,7 @@ pub fn watch_in_rank() -> bool {
             let is_local =
                 is_local(&object) || object.is_python() || object.file_name().starts_with(b"libstdc++");
             let Atomics { sites: mut found, may_hide_more } =
-                if is_local { Atomics::default() } else { scan::atomics_in(&object) };
+                if is_local { Atomics::default() } else { scan_cache::atomics_in(&object) };
             found.retain(|&(_, kind)| kind != Kind::Fence);
             if !found.is_empty() {
                 unblocking::in_all_threads();
@@ -142,7 +143,7 @@ fn is_local(object: &Object) -> bool {
 
 /// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex.
 fn search(object: &Object) -> Atomics {
-    let mut found = scan::atomics_in(object);
+    let mut found = scan_cache::atomics_in(object);
     if object.is_python() {
         found.sites.retain(|&(site, _)| !object.is_interpreter_at(site));
     }

@@ -8,7 +8,7 @@ use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::Mail;
 use serde_bytes::ByteBuf;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A response that has come already.
 struct Arrived(Option<ByteBuf>);
@@ -26,11 +26,14 @@ impl Line for Arrived {
 /// Has each of some other workers call `work`, whose argument and result must be short. One that has ended gives `None`.
 /// One that is left out has not answered by the deadline, and must not be asked again.
 pub fn ask_all<A: Carried, R: Carried>(
-    workers: impl IntoIterator<Item = WorkerId>,
+    workers: BTreeSet<WorkerId>,
     work: fn(A) -> R,
     argument: A,
     deadline: Option<Deadline>,
 ) -> BTreeMap<WorkerId, Option<R>> {
+    if workers.is_empty() {
+        return BTreeMap::new();
+    }
     synchronisation::before_rpc();
     let head = encode_plain(work, argument);
     let exchange = || {

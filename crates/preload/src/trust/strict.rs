@@ -102,10 +102,14 @@ fn await_updates() {
         let has_run = || runtime::inspect(|worker| worker.held().any(|lock| !lock.0.0.is_multiple_of(2)));
         IS_UPDATING.load(SeqCst) || WAS_UNORDERED.get() && has_run()
     }
-    for thread in remote::others() {
-        while remote::try_ask(thread, is_updating, ()) == Some(true) {
-            ordering::aside(|| Deadline::after(POLL).sleep());
+    let mut threads = remote::others();
+    loop {
+        let answers = remote::ask_all(threads, is_updating, (), None);
+        threads = answers.into_iter().filter(|(_, it)| *it == Some(true)).map(|(thread, _)| thread).collect();
+        if threads.is_empty() {
+            return;
         }
+        ordering::aside(|| Deadline::after(POLL).sleep());
     }
 }
 

@@ -229,7 +229,8 @@ fn see_through(threads: BTreeSet<WorkerId>, order: Order, halt_patience: Duratio
     let mut busy_since = BTreeMap::from_iter(threads.into_iter().map(|thread| (thread, clock::now())));
     while !busy_since.is_empty() {
         let deadline = Some(Deadline::after(ANSWER_PATIENCE));
-        let mut answers = remote::ask_all(busy_since.keys().copied(), halt::attend, order, deadline);
+        let mut answers =
+            remote::ask_all(busy_since.keys().copied().collect(), halt::attend, order, deadline);
         busy_since.retain(|&thread, since| {
             let outcome = match answers.remove(&thread) {
                 Some(Some(Progress::Printing)) => return (*since = clock::now(), true).1,

@@ -49,8 +49,13 @@ pub fn have_stores_noted(copy: Range<usize>) {
 
 /// To be called once a window is listed as followed, and before its file is read.
 pub fn strike_off_all() {
-    let strike_off = |writer| _ = remote::try_ask(writer, |()| IS_ENROLLED.store(false, SeqCst), ());
+    let strike_off = |()| IS_ENROLLED.store(false, SeqCst);
     if !is_alone() {
-        mapped::with_list_locked(|| WRITERS.with(|writers| writers.drain(..).for_each(strike_off)));
+        mapped::with_list_locked(|| {
+            let others =
+                WRITERS.with(|writers| BTreeSet::from_iter(writers.drain(..).filter(|&it| it != me())));
+            remote::ask_all(others, strike_off, (), None);
+            strike_off(());
+        });
     }
 }

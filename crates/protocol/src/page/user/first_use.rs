@@ -27,6 +27,12 @@ const STEPS_PER_SHARE: u64 = 64;
 /// A worker's faults that nothing led up to send at most so many probes between two of its publications.
 const LONE_PROBES: u32 = 32;
 
+/// How far apart a stencil's planes may lie, and how many it has on either side.
+const PLANE_BYTES: Range<usize> = 3 * PAGE_SIZE..64 << 20;
+const PLANES_AROUND: usize = 4;
+/// The most guesses at those between two publications of a worker. Each may cost 40 pages.
+const GUESSES: u32 = 6;
+
 /// Where a fault lies in its allocation.
 struct Place {
     run: Run,
@@ -142,6 +148,26 @@ impl PageUser {
         }
         forecast.is_blank = is_blank;
         forecast.is_long = place.run.length > limits.streamed_pages;
+    }
+
+    /// A stencil's first cell touches the page before its own, and then one plane after another on either side. So a fault in an
+    /// allocation that nothing has led up to brings that page, and a second such fault brings the starts of the other planes.
+    pub(super) fn guess_planes(&mut self, worker: WorkerId, address: Address, forecast: &mut Forecast) {
+        let (account, byte) = (self.accounts.of(worker), address.0 as usize);
+        let last = account.last_lone.replace(address).map_or(0, |last| last.0 as usize);
+        let bounds = heap::block_around(byte).or(heap::VAST.contains(&byte).then_some(heap::VAST));
+        let Some(bounds) = bounds.filter(|it| it.len() >= LEAST_PAGES as usize * PAGE_SIZE) else { return };
+        let (distance, mut starts) = (last.abs_diff(byte), vec![byte]);
+        if bounds.contains(&last) && PLANE_BYTES.contains(&distance) && account.guesses < GUESSES {
+            account.guesses += 1;
+            starts.extend(
+                (1..=PLANES_AROUND).flat_map(|count| [last - count * distance, last + count * distance]),
+            );
+        }
+        let page_of = |byte: usize| Address(byte.clamp(bounds.start, bounds.end) as u64).page();
+        let around =
+            |start: usize| page_of(start - PAGE_SIZE)..page_of(start + PROVING_PAGES as usize * PAGE_SIZE);
+        forecast.fetch.extend(starts.into_iter().map(around).filter(|pages| !pages.is_empty()));
     }
 
     /// Asks for those of these pages that are blank, unless it has asked before.

@@ -81,20 +81,26 @@ impl PageUser {
     /// one of the [watchers](super::InFlight::take_watchers).
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
         let Some(mut publication) = self.accounts.of(worker).publication.take() else { return true };
+        let mut next = Block(0);
         loop {
             let Publication(publisher, stage) = &mut publication;
             match stage {
                 _ if cx.races.are_fatal() => break,
                 Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
-                    match blocks.first() {
-                        Some(block) if self.blocks.get(block).is_some_and(|cached| cached.is_unsettled()) => {
-                            break;
-                        }
+                    // To wait for each block in turn would let others' claims unsettle the next meanwhile.
+                    let is_settled =
+                        |block: &&Block| self.blocks.get(block).is_none_or(|it| !it.is_unsettled());
+                    match blocks.range(next..).find(is_settled) {
                         Some(&block) => {
-                            blocks.pop_first();
+                            blocks.remove(&block);
                             self.publish_block(publisher, block, cx);
+                            next = block;
                         }
-                        None => *stage = Stage::AwaitingAcknowledgements(self.in_flight.last()),
+                        None if blocks.is_empty() => {
+                            *stage = Stage::AwaitingAcknowledgements(self.in_flight.last())
+                        }
+                        None if next > Block(0) => next = Block(0),
+                        None => break,
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
@@ -117,6 +123,7 @@ impl PageUser {
     fn age_skipped(&mut self, publisher: &Publisher, compared: &BTreeSet<Block>, cx: &Context) {
         let account = self.accounts.of(publisher.worker);
         (account.publications, account.lone_loads, account.lone_probes) = (account.publications + 1, 0, 0);
+        (account.last_lone, account.guesses) = (None, 0);
         if account.publications.is_multiple_of(cx.job.limits.skips_per_comparison.into()) {
             let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
             skipped.into_iter().for_each(|block| self.close_idle(publisher, block, cx));
