@@ -23,10 +23,11 @@ static void *show(void *unused) {
     return puts(""), unused;
 }
 
-/* Some of these stores change nothing, and the pages between them are only read. */
+/* Some of these stores change nothing, some are volatile, and the pages between them are only read. */
 static void *store(void *first) {
     for (long page = (long)first; page < PAGES; page += 8) {
-        ((char *)mapping)[page * PAGE + 1] = page % 3 ? 0 : 'x';
+        if (page / 8 == 1) mapping[page * PAGE + 1] = 0;
+        else ((char *)mapping)[page * PAGE + 1] = page % 3 ? 0 : 'x';
         CHECK(mapping[(page + 1) % PAGES * PAGE] != 0);
     }
     return NULL;

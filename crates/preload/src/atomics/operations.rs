@@ -12,10 +12,11 @@ use super::foresight::Caller;
 use super::word::Word;
 use super::{kept, off_shared_stack, posted, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
-use crate::services::settings;
+use crate::services::{mappings, settings};
 use crate::synchronisation;
 use libc::c_int;
 use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
 use std::sync::atomic;
 
 /// A memory order, as C numbers them.
@@ -121,6 +122,8 @@ fn update_in_thread(
     site: usize,
     change: impl Fn(u128) -> Option<u128> + Copy,
 ) -> u128 {
+    // One that changes nothing makes no store, and so no fault.
+    mappings::note_store(word.address() / PAGE_SIZE * PAGE_SIZE);
     off_shared_stack(move || update_contested(word, order, site, &change))
 }
 

@@ -49,7 +49,7 @@ fn marks(pages: &Range<usize>) -> Option<&'static mut [u8]> {
     Some(unsafe { bytes(start..start + pages.len() / PAGE_SIZE) })
 }
 
-/// To be told of each page at which a store of the program's has faulted.
+/// To be told of each page that the program is about to store to, at least for the first time.
 pub fn note_store(page: usize) {
     if let Some([mark @ 0]) = marks(&(page..page + PAGE_SIZE)) {
         *mark = 1;
