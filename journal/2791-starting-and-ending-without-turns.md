@@ -16,7 +16,7 @@ The second was a surprise: the design had put all four trips down to the first.
 | 16 nodes of four threads | Before | After |
 |---|---|---|
 | Trips from `main`'s return to the job's end | 260 | 11 |
-| From launch to exit | 333 | 60 |
+| From launch to exit | 333 | 60; 55 with [2792](2792-first-use-of-an-allocation.md) and a heap that takes no lock |
 
 ## Which order is kept
 
@@ -28,4 +28,4 @@ To let every thread with any buffered byte take a turn lost: a log for each thre
 Before its first thread, `main` decodes each unmarked library. With FFTW that takes 0.04 s of processor time, and with OpenBLAS 0.41. The result for a file with 4 MB of code is now kept in `/var/tmp`, and the next job takes 0.03 s.
 The build ID alone lost as its name, since a patched file keeps that. The home folder lost too: on a cluster that is a file server, which every rank would wait for.
 
-**Left.** Under `--on-failure stop` each start is logged on a second machine, which is two trips a thread.
+**Left.** Of the 55, wardens and nodes take about 18 to begin and end, and first faults about 25: each size class and record lies in a block of its own. Under `--on-failure stop` each start is logged on a second machine, which is two trips a thread.

@@ -35,6 +35,12 @@ Now it does not subscribe, and each page must pass a test by a fault of its own 
 - The first test allocated at even distances. The predictor learnt that stride, and fetched and claimed the next round's array in advance.
 - With probes `main` reached the end of its slab before the others had begun, and claimed the first pages of its neighbour's. That raised the bytes of a stencil by half. Claims now go in small steps where a share may end.
 - `--profile` counted 232 trips in `gradient`'s first region. Each thread waits only about 25 times there; the column has local waits too.
+- Writers with stale copies became common, and the simulator then found a false race in about one seed of 300. Such a writer tells the owner what it wrote over, and on a mesh a later store can reach the owner first. A diff that has been overtaken now proves nothing.
+
+## `solver`
+
+Its first 20 steps on 12 nodes take about 480 trips, where later steps take 5.8 each. None of the rules above changed that. A stencil's first cell faults on nine planes, one after another, so the second such fault now fetches the starts of the others. That saves 5 to 8% of those trips.
+What remains is spread thinly: each loop with other bounds has new writers admitted, at 2.5 to 3 trips, for each of three buffers.
 
 ## Not built
 

@@ -300,6 +300,8 @@ pub enum Bug {
     RevokedPageWritten,
     /// A stale loan that a worker begins to store to is taken for a blank page.
     KeptLoanCleared,
+    /// An owner takes a store that has overtaken an earlier diff for one that raced with it.
+    OvertakenDiffTakenForRace,
     /// A reader keeps a page from another reader, though the owner's notice came first.
     OvertakenLoanKept,
     /// With `--run-ahead`, a publication writes back only the releases that are known to be saved.

@@ -172,6 +172,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::ProposalIgnored,
     Bug::ProvisionalStampsTakenForProof,
     Bug::PublicationLeavesDebts,
+    Bug::OvertakenDiffTakenForRace,
     Bug::PublishedPageLentBlank,
     Bug::QuiescenceIgnored,
     Bug::RacedBytesCountedAgain,

@@ -1,8 +1,11 @@
 //! The first use of pages: probes, and loans of pages that are still being filled. Workers 2 and 3 are on machine 1, and so on.
 
-use crate::story::{Story, after};
+use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::{Consistency, OnFailure};
+use lockclock_sim::program::Thread;
 
 /// Worker 2 has stored 1 to a blank page, which its machine now owns, and has not synchronised since.
 fn with_an_unshown_page() -> (Story, Address) {
@@ -85,4 +88,45 @@ pub fn but_not_once_it_has_synchronised() {
     story.meet(&[4, 6]);
     story.sets(4, after(x, 16), 3);
     assert_eq!(story.gets(4, after(x, 8)), 2);
+}
+
+#[test]
+pub fn a_store_that_overtakes_a_stale_writer_s_diff_is_no_race() {
+    const TEAM: [u32; 3] = [2, 4, 6];
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| {
+        (setup.job.consistency, setup.job.limits.edge_pages) = (Consistency::Release, 0)
+    });
+    let x = story.page_at(&[0, 4]);
+    // A race on fewer bytes would only be warned of.
+    let (z, words) = (after(x, 8), [2, 3, 4, 5, 6, 7, 8, 9, 10, 11].map(|index| after(x, 8 * index)));
+    let [earlier, later] = [1, 2].map(|byte| u64::from_ne_bytes([byte; 8]));
+    let meet = async |t: &Thread| _ = t.ask(Question::Barrier(barrier_of(&TEAM))).await;
+    // The page moves to machine 3, and machine 1 subscribes.
+    for value in 1..=8 {
+        story.sets(2, x, value);
+        story.meet(&TEAM);
+        story.sets(6, z, value);
+        story.meet(&TEAM);
+    }
+    for outsider in [3, 5, 7] {
+        story.blocks(outsider, async |t| t.ask(Question::Join(WorkerId(0))).await);
+    }
+    words.into_iter().for_each(|word| story.sets(4, word, earlier));
+    story.settle();
+    story.sets(2, x, 20);
+    story.does(2, async |t| t.just(Call::Publish).await);
+    story.cut(2, 3);
+    let members = TEAM.map(|worker| {
+        story.starts(worker, async move |t| {
+            meet(&t).await;
+            for word in words.into_iter().filter(|_| worker == 2) {
+                t.set(word, later).await;
+            }
+            meet(&t).await;
+        })
+    });
+    story.settle();
+    story.world.mend();
+    members.into_iter().for_each(|member| story.finishes(member));
+    assert_eq!(story.gets(6, words[0]), later);
 }

@@ -148,6 +148,7 @@ catches! {
     shared_blank: SharedPageLentBlank by a_page_that_is_being_filled_is_lent_with_what_another_writer_has_published,
     cleared_loan: KeptLoanCleared by a_worker_stores_to_a_stale_loan_without_borrowing_it_again,
     revoked_loan: RevokedPageWritten by but_not_once_it_has_synchronised,
+    overtaken_race: OvertakenDiffTakenForRace by a_store_that_overtakes_a_stale_writer_s_diff_is_no_race,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
     endless_offers: DeclinedPageOfferedAgain by writers_that_have_evicted_a_page_do_not_keep_each_other_from_publishing,

@@ -7,6 +7,7 @@
 //! - *Crossed.* They arrive while their sender has yet to answer this node's own update.
 //! - *Unseen.* A writer whose copy is out of date tells the owner what its diff was written over, and the owner has something else.
 //!   The owner has every store that such a copy has, unless that came from a third node, which may have died or been overtaken.
+//!   It has no store that followed the diff, unless a mesh has let that [overtake](super::update) it. Such a diff proves nothing.
 
 use super::block::CachedBlock;
 use super::in_flight::InFlight;

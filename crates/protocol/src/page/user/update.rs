@@ -84,9 +84,12 @@ impl PageUser {
         let may_be_overtaken = update.is_contested && self.is_quiesced;
         planted::bug!(OvertakenDiffApplied => let may_be_overtaken = false);
         cached.hearsay |= sent & !cached.admissions.from(from);
-        let overwritten = Overwritten::from(update.beneath.as_deref());
+        let (overwritten, nothing) = (Overwritten::from(update.beneath.as_deref()), Overwritten::default());
         update.diff.for_each(|page, diff| {
-            cached.find_crossed_and_unseen((from, page, diff), &overwritten, &self.in_flight, cx);
+            let is_overtaken = self.recent_diffs.get(&page).is_some_and(|it| it.latest() > diff.latest());
+            planted::bug!(OvertakenDiffTakenForRace => let is_overtaken = false);
+            let overwritten = if is_overtaken { &nothing } else { &overwritten };
+            cached.find_crossed_and_unseen((from, page, diff), overwritten, &self.in_flight, cx);
             let (whole, mut diff) = (diff, Cow::Borrowed(diff));
             planted::bug!(OvertakenDiffApplied => cached.rivals.forget(PageSet::ALL));
             cached.rivals.sift(page, &mut diff);
