@@ -62,3 +62,18 @@ With its region, on 16 nodes, by `lockclock_hops`. Each is the same on 4.
 | Of several variables | 17 | 1 |
 | Of 4 MB | 76 | 2, and 7 in a round that subscribes again |
 | `atomic` counter; `critical` counter | 75; 13 | 1 |
+
+## Whole programs
+
+Single runs under `restart`, at a load of 200 on 32 cores, so the times are rough. The native run went on beside each, at the workers' priority. Every digest was the native one.
+
+| `migrate --stack 1 --work 100 --frequencies 4096`, six nodes of four | Time, times native | Processor time | MB |
+|---|---|---|---|
+| Exact | 2.0 | 2.8 | 795 |
+| `-ffast-math` | 1.3 | 1.6 | 407 |
+
+A step of `solver` takes about 8 round trips on 8 nodes, where it took 53, and about 6 without its energy. `migrate --stack 0` on 8 nodes sends 463 MB, where it sent 2,500. It sends no less without its counter.
+
+## What is left
+
+An image that is added under `critical` still tours the threads. Its addends lie in the heap, so only a check at run time could show that no other thread's section changes them.
