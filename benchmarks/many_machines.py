@@ -7,20 +7,17 @@ It counts each warden's threads and descriptors, and the packets of the loopback
 """
 
 import argparse
-import json
+import contextlib
 import os
 import signal
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 SOURCE = Path(__file__).resolve().parent.parent / "tests/programs/relay_race.c"
 RACKS = 16
-Status = dict[str, Any]
 
 
 def packets() -> int:
@@ -29,8 +26,12 @@ def packets() -> int:
 
 
 def children(pid: int) -> list[int]:
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for path in lists for child in path.read_text().split()]
+    found: list[int] = []
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        # A thread may end meanwhile.
+        with contextlib.suppress(OSError):
+            found += map(int, path.read_text().split())
+    return found
 
 
 def family(pid: int) -> list[int]:
@@ -38,7 +39,7 @@ def family(pid: int) -> list[int]:
 
 
 def count(pid: int, what: str) -> int:
-    return len(os.listdir(f"/proc/{pid}/{what}"))
+    return len(list(Path(f"/proc/{pid}/{what}").glob("*")))
 
 
 def describe(head: int) -> str:
@@ -52,6 +53,7 @@ def describe(head: int) -> str:
 
 
 def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("lockclock", type=Path)
     parser.add_argument("machines", type=int)
@@ -68,29 +70,36 @@ def main() -> None:
         run = f"run --name {name} --nodes {options.machines} --racks {RACKS} --on-failure restart --checkpoint-every 5s"
         words = [*run.split(), "--failure-timeout", options.failure_timeout, "--", program, *arguments, "500"]
         start, before = time.monotonic(), packets()
-        job = subprocess.Popen([command, *words], stdout=subprocess.PIPE, stdin=subprocess.DEVNULL, text=True)
+        # `status` would ask every emulated machine, and each of those all the others. So it follows the log.
+        job = subprocess.Popen(
+            [command, *words],
+            env={**os.environ, "LOCKCLOCK_LOG": "info"},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
 
         def tell(what: str) -> None:
             print(f"{time.monotonic() - start:5.1f} s, {packets() - before:8} packets: {what}", flush=True)
 
-        def await_status(what: str, is_so: Callable[[Status], bool]) -> Status:
-            while job.poll() is None:
-                answer = subprocess.run([command, "status", "--json", "--name", name], capture_output=True, check=False)
-                status: Status = json.loads(answer.stdout or "{}")
-                if status.get("restart") and is_so(status):
-                    tell(f"{what}; {describe(job.pid)}")
-                    return status
-                time.sleep(0.5)
-            raise SystemExit(f"the job has ended with {job.returncode} before {what}")
+        def await_line(words: str) -> None:
+            for line in job.stderr or []:
+                if words in line:
+                    return tell(f"{words}; {describe(job.pid)}")
+                if line.startswith("lockclock:"):
+                    tell(line.strip())
+            raise SystemExit(f"the job has ended with {job.wait()}, and has not said '{words}'")
 
         try:
-            status = await_status("a checkpoint", lambda it: it["restart"]["checkpoints"] > 0)
+            await_line("the workers run")
+            await_line("took a checkpoint")
             for warden in children(job.pid)[: options.machines // RACKS]:
                 for pid in family(warden):
                     os.kill(pid, signal.SIGKILL)
             tell("the first rack is killed")
-            taken = status["restart"]["checkpoints"]
-            await_status("the next checkpoint", lambda it: it["restart"]["restarts"] > 0 and it["restart"]["checkpoints"] > taken)
+            await_line("the workers run")
+            await_line("took a checkpoint")
             output = job.communicate()[0]
         finally:
             job.terminate()

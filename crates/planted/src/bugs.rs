@@ -398,6 +398,8 @@ pub enum Bug {
     KeptBeforeChildrenHave,
     /// The job goes back by the undo log of a member for which records did not wait.
     ShortLogInherited,
+    /// In a large job the coordinator reports for a member whose locks and unsaved releases are still on their way.
+    ReportOnlyByProxy,
     /// A machine that is left out drops its shares, though they have yet to get their copies again.
     SpareForgetsShares,
     /// A machine's copies go to the next machines, which are in its rack.

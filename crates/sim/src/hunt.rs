@@ -183,6 +183,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::RegrantBeforeWriteBack,
     Bug::ReleaseBeforeItsCauses,
     Bug::RepairIgnoresRacks,
+    Bug::ReportOnlyByProxy,
     Bug::ReturnedDebtForgotten,
     Bug::RevokedPageWritten,
     Bug::RewindIgnoresFiles,

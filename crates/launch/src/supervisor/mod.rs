@@ -587,7 +587,12 @@ impl<'a> Supervisor<'a> {
         if !self.survey.is_asking() && (due || !self.queued.is_empty()) {
             self.checked = Instant::now();
             self.served = std::mem::take(&mut self.queued);
-            let worried = if self.formed { self.stillness.is_suspected() } else { self.forming.is_late() };
+            let job = &self.setting.job;
+            // In a large job that is slow to form, questions from all to all would make it slower.
+            let may_ask = self.setting.own_slots().start == 0
+                || usize::from(job.slots()) <= job.limits.acquainted_nodes;
+            let worried =
+                if self.formed { self.stillness.is_suspected() } else { self.forming.is_late() && may_ask };
             orders = self.survey.begin(worried || self.watches_all() || !self.served.is_empty());
         }
         orders.iter().for_each(|(slot, order)| self.nodes.order(*slot, order));

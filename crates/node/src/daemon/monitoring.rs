@@ -49,6 +49,15 @@ impl Daemon<'_> {
         others.iter().for_each(|&other| self.send_out_of_band(other, &OutOfBand::Ask(round)));
     }
 
+    /// A job forms once the first node has met every other. In a large one, no other node misses any but that.
+    fn contacts(&self) -> Vec<Contact> {
+        let mut contacts = self.network.contacts();
+        if self.slot != Slot(0) && contacts.len() > self.plan.job.limits.acquainted_nodes {
+            contacts[1..].fill(Contact::Made);
+        }
+        contacts
+    }
+
     pub(super) fn handle_out_of_band(&mut self, from: Slot, out_of_band: OutOfBand) {
         match out_of_band {
             OutOfBand::Ask(round) => {
@@ -192,7 +201,7 @@ impl Daemon<'_> {
             slot: self.slot,
             round,
             pid: std::process::id(),
-            contacts: if status.id.is_none() { self.network.contacts() } else { Vec::new() },
+            contacts: if status.id.is_none() { self.contacts() } else { Vec::new() },
             shards: status.nodes.iter().map(|node| shards.get(&node.id).copied().unwrap_or(0)).collect(),
             status,
             writing: self.disk.as_ref().is_some_and(Disk::is_writing),

@@ -20,7 +20,7 @@ use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
 use crate::source::Source;
 use crate::version::Version;
 use delay_line::DelayLine;
-use lockclock_protocol::{Slot, Time};
+use lockclock_protocol::{Limits, Slot, Time};
 use mio::{Interest, Registry, event::Event, unix::SourceFd};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -30,6 +30,8 @@ use tcp::Tcp;
 use tracing::debug;
 use udp::{Inbox, Udp};
 
+/// The time between two handshakes ahead of need, in a large job.
+const MEETING_GAP: Duration = Duration::from_millis(250);
 /// The least time between two unasked hellos to one peer, so that forged packets cause few.
 const HELLO_GAP: Duration = Duration::from_millis(10);
 /// How long connections to a living peer may fail before the user is told.
@@ -118,6 +120,8 @@ pub struct Network {
     peers: Vec<Peer>,
     /// Those that it falls to this node to greet unasked: the half of all slots that follow its own.
     to_meet: Vec<Slot>,
+    /// How many of those it has greeted, and when it last did.
+    met: (usize, Time),
     /// The longest text that goes by UDP, with its timestamp if it has one.
     datagram_limit: usize,
     registry: Registry,
@@ -155,6 +159,7 @@ impl Network {
             inbox: Some(Inbox::new()),
             peers: addresses.iter().map(peer).collect(),
             to_meet: (0..slots).cycle().skip(me.index() + 1).take(usize::from(slots / 2)).map(Slot).collect(),
+            met: (0, Time(0)),
             datagram_limit: mtu.unwrap_or(COMMON_MTU).min(MAX_MTU)
                 - udp::header_bytes(local)
                 - seal::OVERHEAD,
@@ -333,11 +338,16 @@ impl Network {
         }
     }
 
-    /// Greets one more node ahead of need, so that no lock has to wait for that handshake.
+    /// Greets one more node ahead of need, so that no lock has to wait for that handshake. Beyond the first few it takes its
+    /// time, or a large job would begin with a handshake between each pair.
     pub fn meet_another(&mut self, now: Time) {
+        if self.met.0 >= Limits::USUAL.acquainted_nodes / 2 && now < self.met.1 + MEETING_GAP {
+            return;
+        }
         if let Some(peer) =
             std::iter::from_fn(|| self.to_meet.pop()).find(|&peer| !self.sealer.has_session(peer))
         {
+            self.met = (self.met.0 + 1, now);
             self.greet(peer, now);
         }
     }

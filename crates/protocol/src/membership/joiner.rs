@@ -21,6 +21,8 @@ use tracing::debug;
 
 const FIRST_SLOT: Slot = Slot(0);
 const LONGEST_JOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// In a large job that is forming, the time between requests to other nodes than the first.
+const OTHERS_GAP: Duration = Duration::from_secs(1);
 /// A promise counts only while it is repeated, so that the job is not formed with a process that died long ago.
 const PROMISE_LIFE: Duration = Duration::from_secs(5);
 /// How long slot 0 stays to tell the others that the job cannot be formed.
@@ -47,6 +49,8 @@ pub struct Joiner {
     /// When it was last seen to.
     seen_running: Time,
     attempts: u16,
+    /// When it last asked another node than the first.
+    asked_other: Time,
     join_request_at: Time,
     give_up_at: Time,
     /// In slot 0: when each slot last promised, and how many workers it takes. Once all have, those numbers are settled.
@@ -80,7 +84,14 @@ impl Joiner {
             return Some(Entry::Refused(self.refusal.take().unwrap_or_else(|| self.why_not(step))));
         }
         self.join_request_at = now + step.timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL);
-        self.attempts = self.attempts.wrapping_add(1);
+        // Each other node that it asks costs a handshake, and a large job takes a while to form.
+        let is_large = usize::from(job.slots()) > job.limits.acquainted_nodes;
+        if is_large && self.promise.is_some() && self.running.is_none() && now < self.asked_other + OTHERS_GAP
+        {
+            self.request_to_join(FIRST_SLOT, step);
+            return None;
+        }
+        (self.attempts, self.asked_other) = (self.attempts.wrapping_add(1), now);
         // The node that it asks may be dead, so each request also goes to another machine. And a node may not have
         // heard that the job has formed, so each pass over the machines asks a different one of their nodes.
         let each = usize::from(job.nodes_per_host);

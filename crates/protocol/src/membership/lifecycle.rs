@@ -167,14 +167,18 @@ impl Membership {
         self.is_over = true;
     }
 
-    /// Stops taking part. With an `ending`, it tells the others that the job is over and this node gone.
-    pub fn leave(&mut self, ending: Option<Ending>) {
+    /// Stops taking part.
+    pub fn leave(&mut self) {
         self.stage = Stage::Gone;
-        if let Some(bytes) = ending.map(|ending| ControlMessage::Farewell(ending).encode()) {
-            let others =
-                self.step.configuration.view().members.iter().filter(|member| member.slot != self.step.slot);
-            self.transmits.extend(others.map(|member| Transmit { to: member.slot, bytes: bytes.clone() }));
-        }
+    }
+
+    /// Tells the others that the job is over and this node gone. In a large job only those that it has dealt with can be waiting for it.
+    pub fn say_farewell(&mut self, ending: Ending, is_acquaintance: impl Fn(Slot) -> bool) {
+        let (bytes, configuration) = (ControlMessage::Farewell(ending).encode(), &self.step.configuration);
+        let is_small = configuration.view().members.len() <= configuration.job().limits.acquainted_nodes;
+        let slots = configuration.view().members.iter().map(|member| member.slot);
+        let others = slots.filter(|&slot| slot != self.step.slot && (is_small || is_acquaintance(slot)));
+        self.transmits.extend(others.map(|to| Transmit { to, bytes: bytes.clone() }));
     }
 
     pub fn has_transmit(&self) -> bool {

@@ -404,7 +404,10 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
             }
             let is_drained = || self.service.as_ref().is_none_or(|service| service.links.are_drained());
             if *leave_at <= now || (*dismissed && is_drained()) {
-                self.membership.leave(dismissed.then(|| ending.clone()));
+                if *dismissed {
+                    let is_acquaintance = |slot| self.service.iter().any(|it| it.links.is_used(slot));
+                    self.membership.say_farewell(ending.clone(), is_acquaintance);
+                }
                 self.stop(Event::Finished);
             }
         }
@@ -446,7 +449,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
 
     /// Once the job is over, whatever stops this node is no failure.
     fn stop(&mut self, last: Event) {
-        self.membership.leave(None);
+        self.membership.leave();
         match self.phase {
             Phase::Running => self.phase = Phase::Leaving(last.into()),
             Phase::Ended { .. } => self.phase = Phase::Leaving(Event::Finished.into()),

@@ -52,6 +52,7 @@ impl Service {
         self.epoch = view.epoch;
         self.links.set_members(view.nodes());
         self.told.retain(|&node, _| view.has(node));
+        self.engine.note_unacknowledged(self.links.undrained().collect());
         self.engine.handle_view(view.clone());
         std::mem::replace(&mut self.members, view.members.clone())
     }

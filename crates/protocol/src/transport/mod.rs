@@ -388,7 +388,19 @@ impl Links {
 
     /// Whether every message has been acknowledged.
     pub fn are_drained(&self) -> bool {
-        self.by_slot.iter().flatten().all(|link| link.sender.is_drained())
+        self.undrained().next().is_none()
+    }
+
+    /// The peers that have yet to acknowledge some.
+    pub fn undrained(&self) -> impl Iterator<Item = NodeId> {
+        self.by_slot.iter().flatten().filter(|link| !link.sender.is_drained()).map(|link| link.peer)
+    }
+
+    /// Whether any message has passed between this node and the one in a slot.
+    pub fn is_used(&self, slot: Slot) -> bool {
+        self.by_slot[slot.index()]
+            .as_ref()
+            .is_some_and(|link| link.sender.is_used() || link.receiver.is_used())
     }
 
     /// The peers that have left retries unanswered, or been reached only by a detour, for longer than `patience`.

@@ -31,6 +31,10 @@ impl Receiver {
             && !self.early.contains_key(&sequence)
     }
 
+    pub fn is_used(&self) -> bool {
+        self.next > 0 || !self.early.is_empty()
+    }
+
     pub fn handle_packet(
         &mut self,
         packet: &Packet,

@@ -81,6 +81,10 @@ impl Sender {
         self.framer.put(message, &mut self.stream)
     }
 
+    pub fn is_used(&self) -> bool {
+        self.first > 0 || !self.is_drained()
+    }
+
     pub fn is_drained(&self) -> bool {
         self.flight.is_empty() && self.stream.is_empty()
     }

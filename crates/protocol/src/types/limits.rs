@@ -160,6 +160,9 @@ limits! {
     /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
     fill_bytes: usize = 512 << 10, 64;
 
+    /// In a job of up to so many nodes, each meets every other at the start, and tells it of each epoch and of its end.
+    acquainted_nodes: usize = 32, 2;
+
     // Wardens.
 
     /// The members that exchange beats with every machine.

@@ -27,7 +27,7 @@ impl WellFormed for Message {
             Self::PageUser(block, message) => block.is_well_formed() && message.stays_in(*block),
             Self::Discard(_, Discarding::Freeze(pages)) => pages.iter().all(Range::is_well_formed),
             Self::Discard(_, Discarding::Frozen(time) | Discarding::Thaw(time)) => time.is_well_formed(),
-            Self::Reported { tombstones, .. } => {
+            Self::Reported { tombstones, .. } | Self::ReportedByProxy { tombstones, .. } => {
                 tombstones.iter().all(|(pages, time)| pages.is_well_formed() && time.is_well_formed())
             }
             Self::HeldBack(_, HoldingBack::Changed(pages) | HoldingBack::All(pages)) => {

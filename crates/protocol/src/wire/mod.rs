@@ -122,6 +122,15 @@ pub enum Message {
     Reservation(Reservation),
     /// That of the next message, while a worker counts hops.
     Depth(Depth),
+    /// In a large job, to the coordinator: the sender has reported only to these.
+    ReportedTo(Vec<NodeId>),
+    /// From there, once all have.
+    ReportedByProxy {
+        /// So many have had nothing to say to the receiver.
+        members: usize,
+        /// Those of all.
+        tombstones: Vec<(Range<Page>, Stamp)>,
+    },
 }
 
 /// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.

@@ -65,6 +65,7 @@ impl Message {
                 Purpose::Barriers
             }
             Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Disk(_) => Purpose::Repair,
+            Self::ReportedTo(_) | Self::ReportedByProxy { .. } => Purpose::Repair,
         }
     }
 }

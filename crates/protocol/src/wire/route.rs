@@ -25,7 +25,10 @@ impl Message {
             Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
             Self::PageUser(_, ToPageUser::Relay { .. } | ToPageUser::Lent(_)) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
-            Self::FromCoordinator(_) | Self::Writer(..) => view.primary(ShardId::REGISTRY) == from,
+            Self::ReportedTo(_) => view.primary(ShardId::REGISTRY) == to,
+            Self::FromCoordinator(_) | Self::Writer(..) | Self::ReportedByProxy { .. } => {
+                view.primary(ShardId::REGISTRY) == from
+            }
             Self::Copy(shard, message) => {
                 message.may_pass(*shard, from, to, view) && message.is_of(*shard, view)
             }

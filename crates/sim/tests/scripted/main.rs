@@ -33,6 +33,7 @@ mod races;
 mod racks;
 mod regrouping;
 mod restarts;
+mod roll_calls;
 mod seats;
 mod sharing;
 mod spawns;

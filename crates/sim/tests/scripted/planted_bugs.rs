@@ -36,6 +36,7 @@ use crate::races::*;
 use crate::racks::*;
 use crate::regrouping::*;
 use crate::restarts::*;
+use crate::roll_calls::*;
 use crate::seats::*;
 use crate::sharing::*;
 use crate::spills::*;
@@ -213,6 +214,7 @@ catches! {
     blamed_straggler: AnyStarvedMachineBlamed by one_starved_machine_is_drained_and_one_of_two_is_not saying "the wrong machines",
     fatal_smallness: SmallMachineEndsJob by a_small_machine_that_runs_out_of_memory_leaves saying "by a small machine",
     careless_rewind: RewindIgnoresFiles by a_job_that_loses_both_copies_goes_back_to_its_disks_or_its_start_if_it_can saying "is undone",
+    report_by_proxy: ReportOnlyByProxy by a_home_waits_for_the_locks_that_a_member_carries_over,
     crowded_runner: RunnersRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     crowded_spare: SparesRoomIgnored by one_crowded_machine_stops_no_job saying "stopped without need",
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",

@@ -90,7 +90,7 @@ impl Engine {
 
 impl Context {
     /// Tells every member, but with `--data` only when all that has been written is on disk.
-    pub(super) fn broadcast_once_synced(&mut self, message: &Message) {
+    pub(crate) fn broadcast_once_synced(&mut self, message: &Message) {
         let Some(log_writer) = &mut self.log_writer else { return self.broadcast(message) };
         self.view.nodes().for_each(|node| log_writer.then(AfterSync::Send(node, message.clone())));
     }

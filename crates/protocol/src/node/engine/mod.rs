@@ -67,6 +67,11 @@ impl Engine {
         self.cx.races = Races::new(policy, &self.cx.job);
     }
 
+    /// To be told before a later epoch of the members that have yet to acknowledge some message.
+    pub(super) fn note_unacknowledged(&mut self, members: Vec<NodeId>) {
+        self.cx.roll_call.unacknowledged = members;
+    }
+
     /// Enters a later epoch.
     pub fn handle_view(&mut self, view: View) {
         match self.startup {
@@ -256,13 +261,13 @@ impl Engine {
         self.cx.dead_bytes.enter();
         self.parked.clear();
         self.cx.greet_joiners();
-        self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
+        self.cx.announce_epoch();
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
         self.cx.repeat_fatal_race();
         let (facts, tombstones) = (self.agent.facts, self.cx.dead_bytes.tombstones());
-        self.cx.broadcast_once_synced(&Message::Reported { facts, tombstones });
+        self.cx.report(&Message::Reported { facts, tombstones });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
         }
@@ -375,10 +380,13 @@ impl Engine {
         match message {
             Message::Entered(_) | Message::Time(_) | Message::Depth(_) | Message::Disk(_) => {}
             Message::Reported { facts, tombstones } => {
-                planted::bug!(JoinerLacksTombstones => let tombstones = Vec::new());
-                cx.time = tombstones.iter().fold(cx.time, |latest, &(_, time)| latest.max(time));
-                cx.dead_bytes.learn(tombstones);
+                cx.learn_tombstones(tombstones);
                 home.handle_report(from, facts, cx)
+            }
+            Message::ReportedTo(told) => cx.handle_reported_to(told),
+            Message::ReportedByProxy { members, tombstones } => {
+                cx.learn_tombstones(tombstones);
+                home.count_reports(members, cx)
             }
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)

@@ -13,7 +13,7 @@ use std::time::Duration;
 const FEW: u16 = 16;
 const REST_PER_MACHINE: Duration = Duration::from_micros(50);
 /// Until the job has formed, the time between beats is so many rests, and at least so long.
-const FORMING_RESTS: u32 = 10;
+const FORMING_RESTS: u32 = 40;
 const MIN_FORMING_GAP: Duration = Duration::from_millis(20);
 /// For so many beats, only those who knew of an incarnation first send all of it.
 const HERALDS_BEATS: u32 = 2;
