@@ -3,4 +3,5 @@
 mod changes;
 mod losses;
 mod racks;
+mod sizes;
 mod support;
