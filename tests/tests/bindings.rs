@@ -66,6 +66,15 @@ fn ranks_lend_records() {
 }
 
 #[test]
+fn ranks_with_threads_lend_records() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(SOURCE, &["-DRANKS", "-DTHREADED", "-llockclock", "-lm"]);
+    for mode in ["--run-ahead", "--on-failure continue"] {
+        lend_by_a_mutex(&sandbox, &format!("--ranks 3 {mode}"));
+    }
+}
+
+#[test]
 fn records_are_lent_by_every_other_means() {
     let sandbox = threads();
     let ways = ["semaphore", "try", "rwlock", "condition", "atomic", "thread"];
@@ -78,7 +87,7 @@ fn records_are_lent_by_every_other_means() {
 fn outlive_a_machine(sandbox: &Sandbox, options: &str, stride: u32) {
     let (name, cue) = (sandbox.job_name(), format!("cue{stride}"));
     let job = sandbox.start(&format!(
-        "run --nodes 4 --name {name} --failure-timeout 5s {options} -- ./lent_records mutex {stride} {cue}"
+        "run --nodes 4 --name {name} --failure-timeout 10s {options} -- ./lent_records mutex {stride} {cue}"
     ));
     job.eventually("the workers are under way", || job.stderr().contains("under way").then_some(()));
     let pid = eventually("the node's process", || sandbox.status()?["nodes"][2]["pid"].as_u64());

@@ -2,7 +2,7 @@
 // worker, which reads it under no lock or under a third, and stores a zero where a stale copy has a zero already.
 //     lent_records WAY STRIDE [CUE]
 // WAY is what the loan goes through. With `chain` there is one record, which all hand round. With CUE, the workers go on until that
-// file exists, and some may die. With -DRANKS, the workers are ranks.
+// file exists, and some may die. With -DRANKS, the workers are ranks, and with -DTHREADED each has two threads.
 #include "../../../benchmarks/records.h"
 #include <pthread.h>
 #include <semaphore.h>
@@ -12,6 +12,9 @@
 #include <lockclock.h>
 #else
 __attribute__((weak)) void lockclock_handles_deaths(void);
+#endif
+#ifndef THREADED
+#define THREADED 0
 #endif
 
 enum { THREADS = 6, RECORDS = 48, SECTIONS = 300, LENT_ONE_IN = 20, HAND_OVERS = 60 };
@@ -151,7 +154,11 @@ int main(int words, char **word) {
 #ifdef RANKS
     lockclock_handles_deaths();
     shared = lockclock_region("records", bytes), workers = lockclock_ranks();
+    pthread_t other;
+    bool is_threaded = THREADED && !is("chain");
+    if (is_threaded) pthread_create(&other, NULL, work, (void *)(workers + lockclock_rank()));
     work((void *)(long)lockclock_rank());
+    if (is_threaded) pthread_join(other, NULL);
     lockclock_barrier();
     if (lockclock_rank() > 0) return 0;
 #else

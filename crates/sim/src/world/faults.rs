@@ -93,9 +93,9 @@ impl World {
         }
     }
 
-    /// Has a worker behave as a rank with several threads does, whose unlocks publish at once.
-    pub fn give_threads(&mut self, id: WorkerId) {
-        self.process(id).worker.expect_bystanders();
+    /// Has a worker's unlocks publish at once, as those of a strict job do.
+    pub fn publish_eagerly(&mut self, id: WorkerId) {
+        self.process(id).worker.expect_order();
     }
 
     /// Loses all that one machine sends to another.

@@ -344,7 +344,7 @@ pub fn an_owner_does_not_race_with_the_bytes_that_it_has_sent_home() {
 pub fn a_store_does_not_race_with_its_worker_s_section_that_reaches_the_home_first() {
     let Track { mut story, x, .. } = Track::with(OnFailure::Stop, |_| {});
     let [outer, inner] = [1, 2].map(|pages| story.lock_at(&[1, 0], after(x, pages * PAGE_SIZE as u64)));
-    story.world.give_threads(WorkerId(4));
+    story.world.publish_eagerly(WorkerId(4));
     story.writes(4, outer, after(x, 8), 5);
     story.meet_afresh(&RIVALS);
     story.sets(4, x, 1);

@@ -116,7 +116,7 @@ fn a_handlers_store_just_before_a_section_does_not_overwrite_it() {
         (setup.job.consistency, setup.job.cache) = (Consistency::Release, Some(2 * PAGE_SIZE as u64));
         setup.job.limits.least_blocks = 1;
     });
-    story.world.give_threads(WorkerId(0));
+    story.world.publish_eagerly(WorkerId(0));
     let (tally, other) = (story.page_at(&[1, 2]), story.page_at(&[3]));
     let lock = story.lock_at(&[1, 2], tally);
     (1..=8).for_each(|value| story.writes(0, lock, tally, value));
