@@ -151,8 +151,6 @@ pub fn launch(bench: &BenchOptions, mut run: RunOptions) -> anyhow::Result<u8> {
     let needed = settings.shared_bytes(workers);
     ensure!(needed <= run.memory, "this benchmark needs --memory {}G", needed.div_ceil(1 << 30));
     run.ranks = Some(workers);
-    // In the workloads each mutex guards only its own data.
-    run.consistency.get_or_insert(lockclock_launch::options::Consistency::Auto);
     // The workloads make no atomic of a region, so no rank need search this large file for one.
     run.trust.push(lockclock_marking::class::RUST_CODE.into());
     run.name.get_or_insert_with(|| "bench".into());

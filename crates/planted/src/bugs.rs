@@ -118,6 +118,14 @@ pub enum Bug {
     BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made from a bypass, as if the page were granted.
     BypassKept,
+    /// A window lacks what the worker's open sections have stored there.
+    WindowLacksOwnBytes,
+    /// A window stays open through an acquire that the node has answered.
+    WindowOutlastsAcquire,
+    /// A window stays open through a barrier on a seat.
+    WindowOutlastsBarrier,
+    /// A checkpoint is not told of a page that has been written only in windows.
+    WindowStoreUntallied,
     /// A token leaves its node, though that has yet to write back the loose releases of other locks.
     TokenSkipsTheGate,
     /// A node that is shown another's loose release does not owe its write-back.

@@ -225,6 +225,10 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::WorkersRunOnAtRegrouping,
     Bug::WriteBackOvertakesRelease,
     Bug::WriteUnderWayCounted,
+    Bug::WindowLacksOwnBytes,
+    Bug::WindowOutlastsAcquire,
+    Bug::WindowOutlastsBarrier,
+    Bug::WindowStoreUntallied,
 ];
 
 /// Prints a case that catches each bug, and tells whether there always was one. It can `remember` them for next time.

@@ -20,7 +20,7 @@ mod world;
 pub use dice::Dice;
 pub use oracle::Oracle;
 pub use platter::Platter;
-pub use restart::{Fallback, Harm, Twist, run_restarting, run_twisted};
+pub use restart::{Fallback, Harm, Twist, run_restarting, run_twisted, run_under};
 pub use seed::{FIRST_SIGNALLED_SEED, Scale, run, variation};
 pub use tally::Tally;
 pub use trial::Trial;

@@ -209,10 +209,23 @@ pub fn run_restarting(seed: u64, program: fn(Thread) -> Task) -> Tally {
 /// # Panics
 /// As [`run`](crate::run).
 pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task) -> Tally {
+    run_under(Consistency::Auto, seed, twist, program)
+}
+
+/// The same, under another consistency than `auto`.
+///
+/// # Panics
+/// As [`run`](crate::run).
+pub fn run_under(
+    consistency: Consistency,
+    seed: u64,
+    twist: Option<Twist>,
+    program: fn(Thread) -> Task,
+) -> Tally {
     let mut dice = Dice::new(seed);
     let mut setup = draw_setup(2, Trial::Restarts, Limits::USUAL, &mut dice);
     let job = &mut setup.job;
-    (job.mode, job.consistency, job.count_main) = (Mode::Threads, Consistency::Auto, true);
+    (job.mode, job.consistency, job.count_main) = (Mode::Threads, consistency, true);
     job.workers_per_node = NonZeroU16::MIN;
     if twist == Some(Twist::KillAtEnd) {
         (job.machines, job.nodes_per_host, job.copies) = (2, 1, 2);

@@ -45,4 +45,5 @@ mod tenure;
 mod tries;
 mod turns;
 mod waiters;
+mod windows;
 mod witnesses;

@@ -43,6 +43,7 @@ use crate::spills::*;
 use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
+use crate::windows::*;
 use crate::witnesses::*;
 
 catches! {
@@ -220,4 +221,8 @@ catches! {
     empty_spare: SpareForgetsShares by a_machine_that_was_dropped_brings_back_the_last_copy_of_a_share saying "a spare had",
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,
+    window_lacks_own_bytes: WindowLacksOwnBytes by a_window_that_is_opened_again_has_the_sections_own_stores saying "wrong byte",
+    window_outlasts_acquire: WindowOutlastsAcquire by a_window_does_not_outlast_an_acquire saying "wrong byte",
+    window_outlasts_barrier: WindowOutlastsBarrier by nor_a_barrier saying "wrong byte",
+    window_store_untallied: WindowStoreUntallied by a_checkpoint_has_what_was_stored_in_windows,
 }
