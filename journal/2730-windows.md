@@ -43,4 +43,5 @@ It found [one bug](bugs/runtime-emulated_masked_store_wrote_zeroes.md), in the o
 
 ## What still breaches
 
-A locked instruction, a gather, a division by a word of the record, a vector load that reaches into a neighbour's span, and the hundredth fault between two calls.
+A locked instruction, a gather, a division by a word of the record, a vector load that reaches into a neighbour's span, and a worker whose sections take more than 100 faults each.
+The limit was first 100 in any one section. With one section in 50 that calls a function in a loop, 86% of all were then loose, since each breach unbinds thirteen locks. So a worker may run 2,000 faults into debt.

@@ -79,7 +79,8 @@ static void rewrite(long index, Row *row, int turn, int ends[2]) {
     } else {
         *record = record_of(index, record->count + 1);
     }
-    for (int call = 0; is("calls") && turn % 200 == 199 && call < CALLS; call++) record->words[0] ^= 1, nothing();
+    for (int call = 0; is("calls") && turn % 50 == 49 && call < CALLS; call++) record->words[0] ^= 1, nothing();
+    for (int call = 0; is("many_calls") && turn % 100 == 99 && call < 20 * CALLS; call++) record->words[0] ^= 1, nothing();
     row->sum += 0.5L;
     errno = (int)record->count;
     nothing();

@@ -71,6 +71,11 @@ fn an_atomics_interrupt_may_close_a_window_at_any_moment() {
 }
 
 #[test]
+fn a_loop_with_a_call_in_it_breaches_nothing_if_it_is_rare() {
+    stays_bound(&built(&[]), "--run-ahead", "calls");
+}
+
+#[test]
 fn a_timers_handler_stores_to_the_record_that_its_thread_is_changing() {
     run(&built(&[]), "--run-ahead", "handler", SECTIONS, "");
     run(&built(&["-DRANKS", "-llockclock"]), "--ranks 4 --on-failure continue", "handler", SECTIONS, "");
@@ -79,7 +84,7 @@ fn a_timers_handler_stores_to_the_record_that_its_thread_is_changing() {
 #[test]
 fn what_does_not_suit_a_window_gets_the_whole_page() {
     let sandbox = built(&["-DRANKS", "-llockclock"]);
-    for habit in ["calls", "pipe", "crew"] {
+    for habit in ["many_calls", "pipe", "crew"] {
         run(&sandbox, "--ranks 4", habit, SECTIONS / 2, "");
     }
 }

@@ -28,11 +28,19 @@ pub(crate) fn real_sigmask() -> unsafe extern "C" fn(c_int, *const sigset_t, *mu
     next!(fn pthread_sigmask(c_int, *const sigset_t, *mut sigset_t) -> c_int)
 }
 
-/// Sets the kernel's form of the mask, and gives what it was.
-pub(super) fn set_mask(mask: u64) -> u64 {
+/// Sets the kernel's form of the mask.
+pub(super) fn set_mask(mask: u64) {
+    // SAFETY: it is a whole mask.
+    unsafe { signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &mask, std::ptr::null_mut()) };
+}
+
+/// Blocks all signals but those of faults and of trapped system calls, and gives the kernel's form of the mask before.
+pub(super) fn block_all_but_traps() -> u64 {
     let mut before = 0;
     // SAFETY: both are whole masks.
-    unsafe { signal_call(libc::SYS_rt_sigprocmask, libc::SIG_SETMASK, &mask, &mut before) };
+    unsafe {
+        signal_call(libc::SYS_rt_sigprocmask, libc::SIG_BLOCK, &(AWAITABLE | bit(SIGTRAP)), &mut before)
+    };
     before
 }
 

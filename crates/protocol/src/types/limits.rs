@@ -26,7 +26,7 @@ macro_rules! limits {
 limits! {
     // Locks.
 
-    /// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
+    /// Sections that a token serves in one visit, unless more workers were waiting for it, or it is to be kept and no other node has asked.
     turns_per_visit: u32 = 32, 2;
     /// Grants in a row to one node after which it keeps the token.
     grants_to_keep: u8 = 3, 2;

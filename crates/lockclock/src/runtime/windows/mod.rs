@@ -22,7 +22,7 @@ pub(super) use pieces::Ending;
 pub(super) use stretch::Stretches;
 
 use super::inside::unnoticed;
-use super::mask::{AWAITABLE, set_mask};
+use super::mask::{block_all_but_traps, set_mask};
 use super::state::runtime;
 use libc::{siginfo_t, ucontext_t};
 use std::cell::Cell;
@@ -44,7 +44,7 @@ pub(super) fn recover(info: &siginfo_t, context: &mut ucontext_t) -> bool {
 
 /// Takes a thread that has faulted in a window as far as it can. If it has got anywhere, signals stay blocked until the handler returns.
 pub(super) fn run(context: &mut ucontext_t) -> Ending {
-    let mask = set_mask(AWAITABLE);
+    let mask = block_all_but_traps();
     HAS_DRIVER.set(true);
     let mut driver = unnoticed(|| runtime().driver.lock().expect("a panic in the runtime aborts"));
     let ending = match driver.for_windows() {
