@@ -19,6 +19,7 @@ pub mod out_of_band;
 pub mod plan;
 pub mod profile;
 pub mod program;
+mod reserve;
 mod room;
 mod scripts;
 pub mod seal;

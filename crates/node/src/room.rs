@@ -2,7 +2,9 @@
 
 use crate::crowd::Crowd;
 use crate::plan::Plan;
+use crate::reserve::{Reserve, set_of};
 use lockclock_protocol::{Slot, Time};
+use lockclock_sys::corner::is_binding_asked_for;
 use lockclock_sys::spin::Manner;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::num::NonZeroU16;
@@ -25,6 +27,7 @@ pub struct CoreShare {
     /// Whether the machine has more ranks than cores.
     is_overfilled: bool,
     crowd: Crowd,
+    pub reserve: Reserve,
 }
 
 impl CoreShare {
@@ -43,10 +46,24 @@ impl CoreShare {
         let share = cores.len() / nodes;
         let one_each =
             cores.len() == nodes && plan.job.first_workers().count() > usize::from(plan.job.slots());
+        let mine = &cores[usize::from(slot.0) % nodes * share..][..share];
         if share > 0 && plan.bind.unwrap_or(one_each) {
-            keep_to(&cores[usize::from(slot.0) % nodes * share..][..share]);
+            // Where this is not allowed, the job is only slower.
+            let _ = sched_setaffinity(None, &set_of(mine));
         }
-        Self { cores: usable / nodes, nodes, usable, is_overfilled: here > usable, crowd: Crowd::default() }
+        // Under a quota, the cores that are allowed are not the job's alone.
+        let is_users_choice = plan.bind == Some(false) || is_binding_asked_for();
+        let may_reserve = !is_users_choice && usable == cores.len();
+        let reserve =
+            Reserve::new(sched_getaffinity(None).unwrap_or_default(), if may_reserve { mine } else { &[] });
+        Self {
+            cores: usable / nodes,
+            nodes,
+            usable,
+            is_overfilled: here > usable,
+            crowd: Crowd::default(),
+            reserve,
+        }
     }
 
     /// Now and then, looks for other programs that want the cores. Tells whether that has changed what fits.
@@ -59,6 +76,11 @@ impl CoreShare {
     /// Whether the node can spin and still leave a core to so many workers each.
     pub fn fits(&self, workers: usize) -> bool {
         workers < self.cores && !self.crowd.is_there()
+    }
+
+    /// Whether so many workers outnumber the node's cores, and take turns on them.
+    pub fn is_filled_by(&self, workers: usize) -> bool {
+        workers > self.cores && self.manner(workers) == Manner::Yield
     }
 
     /// How many times over so many workers fill the cores.
@@ -112,11 +134,4 @@ pub fn cores_of_node(slot: Slot, plan: &Plan) -> NonZeroU16 {
     let nodes = plan.addresses.iter().filter(|address| address.ip() == here).count();
     let cores = std::thread::available_parallelism().map_or(1, usize::from) / nodes;
     NonZeroU16::new(cores.try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)
-}
-
-fn keep_to(cores: &[usize]) {
-    let mut mine = CpuSet::new();
-    cores.iter().for_each(|&core| mine.set(core));
-    // Where this is not allowed, the job is only slower.
-    let _ = sched_setaffinity(None, &mine);
 }

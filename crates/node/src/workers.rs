@@ -4,6 +4,7 @@ use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::figures::Figures;
 use crate::program::{NICENESS, Program};
+use crate::reserve::Reserve;
 use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
@@ -360,7 +361,12 @@ impl Workers {
                 }
                 worker.activity.handle_request(request, self.last_heard);
                 self.tally.handle_request(&mut worker.activity, request, self.last_heard);
-                self.computing.note(self.workers.len() - self.waiting.len(), self.last_heard);
+                let running = self.workers.len() - self.waiting.len();
+                self.computing.note(running, self.last_heard);
+                self.room.reserve.note_running(running, self.last_heard);
+                if let Request::Acquire { .. } = request {
+                    self.room.reserve.note_acquire();
+                }
             }
             Err(Garbled) => worker.kill(),
         }
@@ -426,6 +432,7 @@ impl Workers {
         if reply.is_urgent() {
             self.switchboard.make_urgent(worker.line);
         }
+        self.room.reserve.note_running(self.workers.len() - self.waiting.len(), now);
     }
 
     /// Teams that share cores equally finish their steps together, and then all wait for the network together. So
@@ -466,6 +473,14 @@ impl Workers {
         if self.room.look_around(self.workers.len(), now) {
             self.switchboard.set_manner(self.room.manner(self.workers.len()));
         }
+        if self.room.reserve.decide_if_due(self.room.is_filled_by(self.workers.len()), now) {
+            self.switchboard.set_corner(self.room.reserve.apply());
+        }
+    }
+
+    /// The cores that they leave to the node while it is busy.
+    pub fn reserve(&self) -> &Reserve {
+        &self.room.reserve
     }
 
     /// Whether the node has a core to spin on.

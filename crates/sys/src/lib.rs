@@ -8,6 +8,7 @@ pub mod ancestry;
 pub mod caller;
 pub mod channel;
 pub mod clock;
+pub mod corner;
 pub mod descendants;
 pub mod descriptor;
 pub mod file_locks;

@@ -10,6 +10,7 @@ use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::SHARED_BASE;
+use lockclock_sys::corner;
 use lockclock_sys::futex::Deadline;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -128,7 +129,10 @@ fn see_through(mut turn: Turn) -> Outcome {
             turns::stand_aside();
             let Some((progress, is_blocked)) = advanced else { continue };
             match progress {
-                Progress::Done(outcome) => return outcome,
+                Progress::Done(outcome) => {
+                    corner::leave();
+                    return outcome;
+                }
                 Progress::Sleep(ticket, deadline) if is_blocked && census::may_be_several() => {
                     let due = *look.get_or_insert_with(|| Deadline::after(FIRST_LOOK));
                     let end = deadline.filter(|it| it.left() < due.left()).unwrap_or(due);

@@ -159,6 +159,9 @@ impl<'a> Daemon<'a> {
             // Those that started earlier have their join requests ready, and would otherwise wait to repeat them.
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
         }
+        if self.workers.reserve().is_possible() {
+            self.network.start_send_thread()?;
+        }
         let (mut turned, mut has_joined) = (now(), false);
         loop {
             keepalive.visit(&self.node, &self.network, turned);
@@ -245,7 +248,9 @@ impl<'a> Daemon<'a> {
             let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
             self.network.look() || polled && !(events.is_empty() && self.workers.are_quiet())
         };
-        if self.workers.take_turns() {
+        if self.workers.reserve().is_on() {
+            self.spinner.spin(LONG_SPIN, has_input)
+        } else if self.workers.take_turns() {
             // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
             self.spinner.take_turns(LONG_SPIN, has_input)
         } else if is_stepping && has_plenty {
@@ -324,8 +329,11 @@ impl<'a> Daemon<'a> {
         let sample = self.workers.recorder.as_ref().map(Recorder::sleep);
         let signal = self.workers.send_signals().then_some(lockclock_sys::user_signal::DELAY);
         let sending = (!self.sendings.is_idle()).then_some(sendings::REPEAT);
-        let sleep =
-            [protocol, self.network.due(), ending, sample, signal, sending].into_iter().flatten().min();
+        let cores = self.workers.reserve().is_on().then_some(crate::reserve::SPAN);
+        let sleep = [protocol, self.network.due(), cores, ending, sample, signal, sending]
+            .into_iter()
+            .flatten()
+            .min();
         if sleep == Some(Duration::ZERO) || self.workers.may_sleep() { sleep } else { Some(Duration::ZERO) }
     }
 
@@ -405,7 +413,7 @@ impl<'a> Daemon<'a> {
         self.tell_of_scripts(time);
         // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
         self.workers.post();
-        self.network.flush();
+        if self.workers.reserve().is_on() { self.network.hand_over() } else { self.network.flush() }
     }
 
     /// Gives an event that has waited for the packets to leave.

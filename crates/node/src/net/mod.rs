@@ -6,6 +6,7 @@ mod delay_line;
 mod direct_sender;
 pub mod frames;
 mod outflow;
+mod send_thread;
 mod tcp;
 mod udp;
 
@@ -190,7 +191,7 @@ impl Network {
 
     /// The counts so far.
     pub fn wire(&self) -> Wire {
-        let udp::Sent { datagrams, bytes, dropped } = self.udp.sent;
+        let udp::Sent { datagrams, bytes, dropped } = self.udp.sent();
         let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped);
         Wire { bytes, datagrams, dropped, refused: self.refused }
     }
@@ -395,6 +396,16 @@ impl Network {
         let (outlet, socket) = (self.sealer.outlet(to)?.clone(), self.udp.socket().clone());
         let trailer: &[u8] = if self.delay_line.is_some() { &delay_line::AT_ONCE } else { &[] };
         Some(DirectSender { outlet, socket, address: self.peers[to.index()].address, trailer })
+    }
+
+    /// Starts a thread that sends datagrams for a node that is busy.
+    pub fn start_send_thread(&mut self) -> io::Result<()> {
+        self.udp.start_send_thread()
+    }
+
+    /// Like [`Self::flush`], where that thread has a core.
+    pub fn hand_over(&mut self) {
+        self.udp.hand_over();
     }
 
     /// Sends the datagrams that have been queued.

@@ -1,11 +1,12 @@
 //! A UDP socket that moves many datagrams with each system call.
 
+use super::send_thread::SendThread;
 use smallvec::SmallVec;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The largest IP packet that a node sends by UDP, whatever the route allows: a jumbo frame.
 pub const MAX_MTU: usize = 9000;
@@ -58,13 +59,25 @@ impl Inbox {
 /// A node's one UDP socket, and the datagrams waiting to leave by it.
 pub struct Udp {
     socket: Arc<Socket>,
-    peers: Vec<SockAddr>,
-    header_bytes: usize,
+    exit: Arc<Exit>,
+    backlog: Backlog,
+    send_thread: Option<SendThread<Backlog>>,
+}
+
+#[derive(Default)]
+struct Backlog {
     /// The waiting datagrams, one after another.
-    backlog: Vec<u8>,
+    bytes: Vec<u8>,
     /// Each one's peer and length.
     waiting: Vec<(usize, usize)>,
-    pub sent: Sent,
+}
+
+/// The socket's sending side, which either thread may use.
+struct Exit {
+    socket: Arc<Socket>,
+    peers: Vec<SockAddr>,
+    header_bytes: usize,
+    sent: Mutex<Sent>,
 }
 
 fn message(data: &mut libc::iovec) -> libc::mmsghdr {
@@ -81,14 +94,31 @@ impl Udp {
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         socket.bind(&address.into())?;
-        Ok(Self {
-            socket: Arc::new(socket),
-            peers: peers.iter().map(|&peer| peer.into()).collect(),
+        let (socket, peers) = (Arc::new(socket), peers.iter().map(|&peer| peer.into()).collect());
+        let exit = Exit {
+            socket: socket.clone(),
+            peers,
             header_bytes: header_bytes(address),
-            backlog: Vec::new(),
-            waiting: Vec::new(),
-            sent: Sent::default(),
-        })
+            sent: Mutex::default(),
+        };
+        Ok(Self { socket, exit: Arc::new(exit), backlog: Backlog::default(), send_thread: None })
+    }
+
+    /// What the kernel has no room for is lost there, and the link sends it again.
+    pub fn start_send_thread(&mut self) -> io::Result<()> {
+        let exit = self.exit.clone();
+        let send = move |backlog: &mut Backlog| {
+            exit.flush(backlog);
+            if !backlog.waiting.is_empty() {
+                exit.sent().dropped += std::mem::take(backlog).waiting.len() as u64;
+            }
+        };
+        self.send_thread = Some(SendThread::start(send)?);
+        Ok(())
+    }
+
+    pub fn sent(&self) -> Sent {
+        *self.exit.sent()
     }
 
     pub fn socket(&self) -> &Arc<Socket> {
@@ -118,29 +148,53 @@ impl Udp {
 
     /// Queues the datagram that `write` appends to a buffer.
     pub fn queue(&mut self, peer: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.backlog.len();
+        let Backlog { bytes, waiting } = &mut self.backlog;
+        let start = bytes.len();
         if start >= MAX_BACKLOG {
-            self.sent.dropped += 1;
+            self.exit.sent().dropped += 1;
             return;
         }
-        write(&mut self.backlog);
-        self.waiting.push((peer, self.backlog.len() - start));
-        if self.waiting.len() == BATCH {
-            self.flush();
+        write(bytes);
+        waiting.push((peer, bytes.len() - start));
+        if waiting.len() == BATCH {
+            self.exit.flush(&mut self.backlog);
         }
     }
 
     /// Whether the kernel had no room for something, so that [`Self::flush`] is due again soon.
     pub fn has_backlog(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.backlog.waiting.is_empty()
     }
 
-    /// Sends as much as the kernel takes.
+    /// Sends as much as the kernel takes, after all that came before.
     pub fn flush(&mut self) {
+        self.send_thread.iter().for_each(SendThread::catch_up);
+        self.exit.flush(&mut self.backlog);
+    }
+
+    /// The same, but the send thread may do it, in its own time.
+    pub fn hand_over(&mut self) {
+        if !self.has_backlog() {
+            return;
+        }
+        let thread = self.send_thread.as_mut().and_then(|thread| thread.is_wanted().then_some(thread));
+        match thread {
+            Some(thread) => thread.give(&mut self.backlog),
+            None => self.exit.flush(&mut self.backlog),
+        }
+    }
+}
+
+impl Exit {
+    fn sent(&self) -> MutexGuard<'_, Sent> {
+        self.sent.lock().expect("never poisoned")
+    }
+
+    fn flush(&self, Backlog { bytes: backlog, waiting }: &mut Backlog) {
         let (mut done, mut offset) = (0, 0);
-        while done < self.waiting.len() {
-            let batch = &self.waiting[done..self.waiting.len().min(done + BATCH)];
-            let (count, delivered) = match self.send(batch, &self.backlog[offset..]) {
+        while done < waiting.len() {
+            let batch = &waiting[done..waiting.len().min(done + BATCH)];
+            let (count, delivered) = match self.send(batch, &backlog[offset..]) {
                 Ok(count) => (count, true),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 // No route, or a firewall: to the link this is one more lost packet.
@@ -148,15 +202,16 @@ impl Udp {
             };
             let bytes: usize = batch[..count].iter().map(|&(_, length)| length).sum();
             (done, offset) = (done + count, offset + bytes);
+            let mut sent = self.sent();
             if delivered {
-                self.sent.datagrams += count as u64;
-                self.sent.bytes += (bytes + count * self.header_bytes) as u64;
+                sent.datagrams += count as u64;
+                sent.bytes += (bytes + count * self.header_bytes) as u64;
             } else {
-                self.sent.dropped += 1;
+                sent.dropped += 1;
             }
         }
-        self.waiting.drain(..done);
-        self.backlog.drain(..offset);
+        waiting.drain(..done);
+        backlog.drain(..offset);
     }
 
     fn send(&self, batch: &[(usize, usize)], mut bytes: &[u8]) -> io::Result<usize> {
@@ -172,7 +227,8 @@ impl Udp {
         }
         // SAFETY: as in `receive`. The messages point to live datagrams and addresses,
         // which the kernel only reads.
-        let count = unsafe { libc::sendmmsg(self.fd(), messages.as_mut_ptr(), batch.len() as _, 0) };
+        let count =
+            unsafe { libc::sendmmsg(self.socket.as_raw_fd(), messages.as_mut_ptr(), batch.len() as _, 0) };
         usize::try_from(count).map_err(|_| io::Error::last_os_error())
     }
 }

@@ -2,12 +2,9 @@
 
 use super::program::program;
 use lockclock::runtime;
+use lockclock_sys::corner::is_binding_asked_for;
 use rustix::process::getppid;
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
-use std::env;
-
-/// With any of these set, libgomp binds the process to one core as it is loaded.
-const BINDING_VARIABLES: [&str; 3] = ["OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY"];
 
 /// The cores of this machine that the job may use.
 pub fn cores() -> u32 {
@@ -27,7 +24,7 @@ pub fn on_all_machines(here: u32) -> u32 {
 
 /// Gives this worker back its node's cores. Each worker loads libgomp, and so all would be bound to the first.
 pub fn undo_binding() {
-    if BINDING_VARIABLES.iter().any(|name| env::var_os(name).is_some()) {
+    if is_binding_asked_for() {
         _ = sched_getaffinity(getppid()).and_then(|cores| sched_setaffinity(None, &cores));
     }
 }

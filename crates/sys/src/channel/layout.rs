@@ -51,6 +51,8 @@ pub(super) struct Board {
     pub asleep: AtomicU32,
     /// How the workers may wait: the number of a [`crate::spin::Manner`].
     pub manner: AtomicU32,
+    /// The [`Corner`](crate::corner::Corner) in which they wait: its first core, and its end in the upper half.
+    pub corner: AtomicU32,
     /// The number of a [`super::Wanted`].
     pub wanted_marks: AtomicU32,
     /// What the node has sent and received so far, if it wants marks.

@@ -4,6 +4,7 @@ use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::marks::Marker;
 use super::{Change, Flow, Garbled, Hints, Interrupt, Wanted};
+use crate::corner::Corner;
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use crate::image::ImageFile;
@@ -97,6 +98,12 @@ impl Line {
     /// Whether there is something to receive.
     pub fn has_news(&self) -> bool {
         self.inbox.can_fill(&self.wires.to_worker)
+    }
+
+    /// The cores to which it should keep while it waits.
+    pub fn corner(&self) -> Corner {
+        let both = self.board.corner.load(SeqCst);
+        Corner { first: both as u16, end: (both >> u16::BITS) as u16 }
     }
 
     /// How the node says that its workers may wait.

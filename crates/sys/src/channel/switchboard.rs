@@ -4,6 +4,7 @@ use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::wake_thread::WakeThread;
 use super::{Flow, Garbled, Hints, LINE_VARIABLE, Mark, Taker, Wanted};
+use crate::corner::Corner;
 use crate::image::ImageFile;
 use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
@@ -317,6 +318,11 @@ impl Switchboard {
     pub fn set_manner(&mut self, manner: Manner) {
         self.manner = manner;
         self.board.manner.store(manner as u32, SeqCst);
+    }
+
+    /// Tells them where.
+    pub fn set_corner(&self, Corner { first, end }: Corner) {
+        self.board.corner.store(u32::from(first) | u32::from(end) << u16::BITS, SeqCst);
     }
 
     /// Says that the poll has returned, which spares workers a system call. Receiving says so too.

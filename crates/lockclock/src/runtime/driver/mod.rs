@@ -427,6 +427,7 @@ impl Driver {
             }
         };
         self.is_between_others = false;
+        lockclock_sys::corner::leave();
         if let Some(number) = waiting {
             self.take_up(number);
             // Its thread may be asleep for an answer that has been taken.
@@ -477,6 +478,7 @@ impl Driver {
 
     /// Waits without sleeping, if there is a core to spare or the answer is about to come.
     fn spin(&mut self, is_over: impl Fn(&Self) -> bool) -> bool {
+        self.line.corner().enter();
         let mut spinner = std::mem::take(&mut self.spinner);
         let is_over = || is_over(self);
         let came = match self.line.manner() {
