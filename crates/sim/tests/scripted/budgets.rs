@@ -3,7 +3,7 @@
 //! Tighten a budget with each gain. A failure prints all that its test has counted.
 
 use crate::spawns::create;
-use crate::story::{Story, after};
+use crate::story::{Story, after, write};
 use lockclock_memory::Address;
 use lockclock_protocol::job::{Consistency, Mode, OnFailure, Regime, SHARED_BASE};
 use lockclock_protocol::{Limits, LockId};
@@ -150,4 +150,33 @@ fn a_hot_lock() {
 #[test]
 fn private_locks() {
     costs_at_most(Workload::Private, [1.1, 2.2, 420.0], [0.05, 0.1, 15.0]);
+}
+
+#[test]
+fn an_array_of_records_is_bound_a_page_at_a_time() {
+    let mut story = Story::with(MACHINES, MACHINES.into(), |setup| {
+        (setup.job.consistency, setup.job.limits, setup.mortal) =
+            (Consistency::Release, Limits::default(), false);
+    });
+    run_all(&mut story, Workload::Packed, COUNTED);
+    let loose = story.total(|it| it.loose_releases);
+    assert!(loose < LOCKS / 2, "{loose} releases were loose");
+}
+
+#[test]
+fn a_token_serves_all_who_were_waiting_when_it_came() {
+    const CREW: u32 = 40;
+    let mut story = Story::with(3, 3 * CREW, |setup| {
+        setup.job.workers_per_node = (CREW as u16).try_into().expect("it is not zero");
+    });
+    let (lock, word) = (LockId(SHARED_BASE), after(SHARED_BASE, MUTEX_BYTES));
+    story.does(0, async move |t| t.lock(lock).await);
+    let section = async move |t: Thread| write(&t, lock, word, t.id.0.into()).await;
+    let mut waiters = Vec::from_iter((CREW..2 * CREW).map(|worker| story.starts(worker, section)));
+    story.settle();
+    waiters.push(story.blocks(2 * CREW, section));
+    let before = story.total(|it| it.tokens);
+    story.does(0, async move |t| t.unlock(lock).await);
+    waiters.into_iter().for_each(|waiter| story.finishes(waiter));
+    assert_eq!(story.total(|it| it.tokens), before + 2);
 }
