@@ -1,11 +1,12 @@
 /* A threads client that keeps the heap and a condition variable busy, and replaces each thread that dies.
  *
- *     parcels hoard=0 largest=40000
+ *     parcels hoard=0 sent=0 largest=40000
  *
  * A parcel is a block whose every word follows from its label, so one that is dealt twice, or shows an earlier
  * owner's bytes, is noticed. Threads swap parcels on shelves under locks, keep some to themselves, and send others
  * through a queue. With `hoard` they also rewrite a block barrier after barrier, and then free it. Then all that
- * others will read is written under a lock. One parcel in 16 has up to `largest` words.
+ * others will read is written under a lock. One parcel in 16 has up to `largest` words. With `sent`, those that are
+ * filled unlocked for the queue have so many. If no others have, a sender's lie end to end, and share pages.
  */
 #include "client.h"
 
@@ -29,15 +30,15 @@ static struct {
     struct parcel parcels[QUEUE];
 } queue;
 
-static int hoards, largest;
+static int hoards, largest, sent_words;
 
 static void fill(struct worker *me, struct parcel *parcel) {
     parcel->label = mix(me->id, ++me->random);
     for (long at = 0; at < parcel->count; at++) parcel->words[at] = mix(parcel->label, at);
 }
 
-static struct parcel pack(struct worker *me) {
-    int zeroed = draw(me, 2), count = 1 + draw(me, draw(me, 16) ? 4 << draw(me, 9) : largest);
+static struct parcel pack_words(struct worker *me, int words) {
+    int zeroed = draw(me, 2), count = words ? words : 1 + draw(me, draw(me, 16) ? 4 << draw(me, 9) : largest);
     struct parcel parcel = {zeroed ? calloc(count, 8) : malloc(count * 8), 0, count};
     REQUIRE(me, parcel.words, "heap no memory for %d words", count);
     for (long at = 0; zeroed && at < count; at++)
@@ -45,6 +46,8 @@ static struct parcel pack(struct worker *me) {
     fill(me, &parcel);
     return parcel;
 }
+
+static struct parcel pack(struct worker *me) { return pack_words(me, 0); }
 
 static void unpack(struct worker *me, struct parcel parcel, const char *promise) {
     for (long at = 0; at < parcel.count; at++)
@@ -67,7 +70,7 @@ static void swap(struct worker *me) {
 /* Even threads send and odd ones take. Parcels are filled and read unlocked. Returns whether the queue is open. */
 static int post(struct worker *me, int closing) {
     int sends = me->index % 2 == 0;
-    struct parcel parcel = sends && !hoards ? pack(me) : (struct parcel){0};
+    struct parcel parcel = sends && !hoards ? pack_words(me, sent_words) : (struct parcel){0};
     acquire(me, &queue.lock);
     queue.closed |= closing;
     while (!queue.closed && queue.sent - queue.taken == (sends ? QUEUE : 0))
@@ -118,6 +121,7 @@ static void keep_threads_going(struct worker *me) {
 int main(int count, char **arguments) {
     (void)count, configure(arguments);
     hoards = atoi(setting("hoard", "0")), largest = atoi(setting("largest", "40000"));
+    sent_words = atoi(setting("sent", "0"));
     struct worker me = enrol(workers);
     keep_threads_going(&me);
     for (int at = 0; at < SHELVES; at++) unpack(&me, shelves[at].parcel, "1");

@@ -162,7 +162,7 @@ def wrong_systems(build, folder):
             (records / boast).write_text("|" * (10**7 if "sweeps" in program else 1000))
         seconds = HANG_S - 30 if wanted and not boast else 0.3  # a complaint ends the program
         settings = [f"folder={records}", f"seconds={seconds}", "round_ms=50", "locks=4", "team=2"]
-        settings += ["gap=2"] * ("relay" in program)
+        settings += ["gap=2"] * ("relay" in program) + ["sent=1100", "largest=1024"] * (launcher == entry)
         subprocess.run([*launcher, build / program, *settings], timeout=HANG_S, capture_output=True, check=False)
         said = objection(judge_digest if "peak" in program else judge_complaints, records)
         require(re.search(wanted, said) if wanted else not said, f"{records.name}: the checker said: {said}")
