@@ -1,6 +1,6 @@
 //! Runs the program on a worker's [windows](lockclock_protocol::worker::Window), whose pages stay absent.
 //!
-//! The fault's handler runs a [stretch](stretch) of the program's code, with each operand that lies in a window redirected to its
+//! The fault's handler runs a [stretch] of the program's code, with each operand that lies in a window redirected to its
 //! buffer. That ends at the next call or return, and the thread goes on from there in its own code.
 //!
 //! Why it is safe. The handler blocks every signal that can wait, and has the driver from the first instruction until the stores are bound.
