@@ -17,6 +17,7 @@ With up to five members all are monitors, and the rules are the old ones. The pr
 | First version | What went wrong | Now |
 |---|---|---|
 | Only monitors and stand-ins stand for election | A leader that died left the followers with the longest logs, and Raft elects no other | Any member stands in its turn, but not during an outage |
+| A broken connection is followed by a restart at once | A cut that breaks each new one used up ten restarts within a timeout, before either end was silent | From the fourth in a row, the successor waits for a timeout and a half |
 | A beat that has been overtaken is dropped | It was the only one that carried the incarnation, and the notes behind it were lost | The incarnation counts in any beat |
 | A member is given up once it is silent at every monitor | Two members, each heard by another monitor alone, left none with all the votes (found by reading) | A monitor's vote says how old it is. After a timeout its grants are void |
 | Blame goes by the number of bad links | A monitor has 200 times as many links (found by reading) | First by whether most of a machine's links are bad |

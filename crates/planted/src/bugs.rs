@@ -398,6 +398,8 @@ pub enum Bug {
     StandInIsHasty,
     /// A cut between two members that are no monitors is never found.
     BrokenLinkNotWatched,
+    /// A cut that breaks each connection at once is not given the time to be found.
+    BrokenLinkUsesUpRestarts,
     /// Monitors are left out in place of a greater number of members that have bad links.
     MonitorsBlamed,
     /// A note for one member goes straight to that member, whoever sends it.

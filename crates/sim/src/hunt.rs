@@ -99,6 +99,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::BreachOmitsTheDead,
     Bug::BreachOutrunsRecovery,
     Bug::BrokenLinkNotWatched,
+    Bug::BrokenLinkUsesUpRestarts,
     Bug::BuriedStoreUnseen,
     Bug::BytesBesideASpanTakenForBound,
     Bug::CollapsedStampsTakenForProof,

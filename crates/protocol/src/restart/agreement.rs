@@ -34,6 +34,8 @@ const LEASE_SHARE: f64 = 0.8;
 /// A warden looks at its state many times in each failure timeout, and at least four times in this time, unless it is
 /// suspended.
 const LEAST_SLEEP: Duration = Duration::from_secs(1);
+/// So many restarts in a row that lose no machine follow a broken connection at once.
+const HASTY_RESTARTS: u8 = 3;
 /// The most machines that a beat names as missing.
 const MAX_MISSING: usize = 16;
 
@@ -69,6 +71,7 @@ pub struct Agreement {
     election: Option<Election>,
     /// For this member's [`Vote`].
     unreached: Vec<Peer>,
+    has_broken_link: bool,
     lapses: Lapses,
     /// The machines that are known never to come back.
     gone: BTreeSet<u16>,
@@ -263,6 +266,7 @@ impl Agreement {
     pub fn note_broken(&mut self, member: Peer, now: Duration) {
         if self.places.contains_key(&member) {
             self.audience.doubt(member, now);
+            self.has_broken_link = true;
         }
     }
 
@@ -322,7 +326,10 @@ impl Agreement {
     /// Says that this member's workers are dead, and that it will hold just this until there is a successor.
     pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
         let unreached = std::mem::take(&mut self.unreached);
-        self.votes.entry(self.own.from).or_insert((0, Vote { cause, holding, unreached, ..Vote::default() }));
+        self.votes.entry(self.own.from).or_insert((
+            0,
+            Vote { cause, holding, unreached, has_broken_link: self.has_broken_link, ..Vote::default() },
+        ));
         (self.own.has_failed, self.voted) = (true, now);
         self.testify(now);
         self.advance(now);
@@ -566,7 +573,7 @@ impl Agreement {
             Default::default();
         (self.election, self.unreached, self.votes, self.witness) = Default::default();
         (self.lacking_since, self.awaited, self.lease, self.calm_until) = Default::default();
-        self.entered = now;
+        (self.entered, self.has_broken_link) = (now, false);
         self.lapses.end_healing();
         self.gone = &self.gone - &std::mem::take(&mut self.late);
         // The time since a beat that was not expected says nothing of its sender.
@@ -582,6 +589,13 @@ impl Agreement {
     /// The successor, once no member can be running any more, and there is no better one to wait for.
     fn compose(&mut self, now: Duration) -> Option<Incarnation> {
         self.awaited.clear();
+        // A cut that breaks connections at once would use up every restart before either end found the other silent.
+        let is_broken_again =
+            self.current()?.futile >= HASTY_RESTARTS && self.votes.values().any(|it| it.1.has_broken_link);
+        planted::bug!(BrokenLinkUsesUpRestarts => let is_broken_again = false);
+        if is_broken_again && now < self.entered + self.timeout * 3 / 2 {
+            return None;
+        }
         // The last copy of a share may be behind a link that fails every restart, and yet be mended in time.
         if self.current()?.is_among_last_tries()
             && self.lapses.is_flapping(now)

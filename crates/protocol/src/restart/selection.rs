@@ -30,6 +30,8 @@ pub struct Vote {
     pub silent: Vec<Peer>,
     /// Those that its nodes could not reach, in an incarnation that never formed. Wardens use TCP, and nodes need UDP too.
     pub unreached: Vec<Peer>,
+    /// Whether one of its connections has broken in this incarnation.
+    pub has_broken_link: bool,
     /// From a monitor: the whole failure timeouts since it voted, up to [`MAX_VOTES_AGE`]. After one, no lease of its granting is left.
     pub age: u32,
     /// Those that it has heard [worst](super::lapses::Lapses::count).

@@ -33,8 +33,9 @@ pub struct Crowd {
     beats: Vec<(u16, Beat)>,
     /// The connections for notes, by incarnation, sender and receiver, that have letters on their way.
     links: BTreeMap<(u32, u16, u16), Link>,
-    /// Nothing passes on these, and a connection for notes breaks once it has waited for long.
+    /// Nothing passes on these, and a connection for notes breaks once it has waited for so long.
     pub cut: Paths,
+    pub link_patience: Duration,
     /// Letters wait on these.
     pub stalled: Paths,
     pub counts: Vec<Counts>,
@@ -117,6 +118,7 @@ impl Crowd {
             beats: Vec::new(),
             links: BTreeMap::new(),
             cut: Box::new(|_, _| false),
+            link_patience: 2 * TIMEOUT,
             stalled: Box::new(|_, _| false),
         };
         crowd.await_checkpoint_in(0);
@@ -261,13 +263,13 @@ impl Crowd {
             let Some((sender, receiver)) = sender.zip(receiver) else { return false };
             if (self.cut)(from, to) || (self.cut)(to, from) {
                 link.waited += STEP;
-                if link.waited >= 2 * TIMEOUT {
+                if link.waited >= self.link_patience {
                     sender.change(|state| {
                         state.agreement.note_broken(receiver.me, now);
                         state.fail(number, "a connection broke".into());
                     });
                 }
-                return link.waited < 2 * TIMEOUT;
+                return link.waited < self.link_patience;
             } else if (self.stalled)(from, to) {
                 return true;
             }

@@ -5,6 +5,7 @@ use lockclock_protocol::Limits;
 use lockclock_protocol::racks::Racks;
 use lockclock_protocol::restart::{Place, Record};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const MONITORS: usize = Limits::USUAL.monitors;
 const LOG_HOLDERS: usize = Limits::USUAL.fan_out + 1;
@@ -185,7 +186,20 @@ fn a_monitor_with_a_few_bad_links_is_left_out_and_not_their_other_ends() {
 
 #[test]
 pub fn a_cut_between_two_ordinary_members_costs_one_of_them() {
-    let mut crowd = Crowd::start(MACHINES, |_| {});
+    cut_two_ordinary_members(2 * TIMEOUT);
+}
+
+#[test]
+pub fn so_does_one_that_refuses_each_connection_at_once() {
+    cut_two_ordinary_members(Duration::ZERO);
+}
+
+fn cut_two_ordinary_members(link_patience: Duration) {
+    // Ten restarts may fit into a long timeout.
+    let mut crowd = Crowd::start(MACHINES, |job| {
+        job.failure_timeout = TIMEOUT * if link_patience.is_zero() { 6 } else { 1 }
+    });
+    crowd.link_patience = link_patience;
     let monitors = Vec::from_iter(crowd.ranking().into_iter().take(MONITORS));
     let layout = crowd.latest().expect("it has formed").layout(2);
     let mut pairs = layout.iter().map(|holders| [0, 1].map(|it| holders[it].machine));

@@ -203,6 +203,7 @@ catches! {
     stand_in_is_hasty: StandInIsHasty by a_job_outlives_the_death_of_all_its_monitors_and_the_next_in_line saying "are left out",
     everybody_stands_in: EverybodyStandsIn by an_outage_brings_no_beats_from_all_to_all_and_costs_no_machine saying "beats in an outage",
     broken_link_not_watched: BrokenLinkNotWatched by a_cut_between_two_ordinary_members_costs_one_of_them saying "failed 10 times",
+    broken_link_uses_up_restarts: BrokenLinkUsesUpRestarts by so_does_one_that_refuses_each_connection_at_once saying "failed 10 times",
     monitors_blamed: MonitorsBlamed by many_members_with_bad_links_are_left_out_and_not_the_monitors saying "are left out",
     notes_take_short_cuts: NotesTakeShortCuts by nor_do_its_connections_when_every_machine_changes_a_file saying "connections for notes",
     kept_before_children_have: KeptBeforeChildrenHave by only_a_record_that_members_read_waits_for_all_of_them saying "has not waited",
