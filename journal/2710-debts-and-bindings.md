@@ -67,7 +67,7 @@ with a copy of a loose lock's page holds up every token that its debtors have us
 
 ## Testing
 
-Each rule has a planted bug, 21 in all. Random ledgers (`--ledgers`) catch six within a few hundred seeds. They missed the others in 800 seeds each, or nearly: any loose release nearby, or the notice of its write-back,
+Each rule has a planted bug, 21 in all. Random ledgers (`--ledgers`) catch five within 20 seeds. Three took hundreds, and the others that were tried passed 800 each: any loose release nearby, or the notice of its write-back,
 repairs the damage by accident. So those have stories, and even they needed care. A binding hid the missing recovery of a debt, and the next holder's prefetch made it a node that a breach asks, which hid two more.
 
 The simulator found two real bugs.

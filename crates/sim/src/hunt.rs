@@ -58,7 +58,6 @@ const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSect
 
 /// Bugs in what a mutex passes on under `release`.
 const NEED_LEDGERS: &[Bug] = &[
-    Bug::BreachMissesUnsavedReleases,
     Bug::PageOutstaysItsToken,
     Bug::TokenForgetsItsDebt,
     Bug::TokenSkipsTheGate,
@@ -96,6 +95,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::BiasedUnlockPassesNothingOn,
     Bug::BindingServedEarly,
     Bug::BreachMissesNestedBytes,
+    Bug::BreachMissesUnsavedReleases,
     Bug::BreachOmitsTheDead,
     Bug::BreachOutrunsRecovery,
     Bug::BrokenLinkNotWatched,

@@ -2,11 +2,12 @@
 //!
 //! The scene is that of [`crate::debts`]. The oracle judges every load.
 
-use crate::debts::{Scene, outlived};
+use crate::debts::{Scene, outlived, scene};
 use crate::story::{Story, TIMEOUT, after, read, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Regime;
 
 /// Worker 12 goes from lock to lock, until the word and the flag are bound.
 fn bind(story: &mut Story, it: Scene) {
@@ -124,6 +125,21 @@ pub fn a_write_beside_a_lock_s_span_is_loose() {
     assert_eq!(loose(&story), before + 1, "it was taken for bound");
     story.writes(2, it.mutex, it.flag, 8);
     assert_eq!(story.does(4, async move |t| (read(&t, it.mutex, it.flag).await, t.get(y).await)), (8, 7));
+}
+
+#[test]
+pub fn a_breach_waits_for_a_release_that_has_yet_to_reach_its_home() {
+    let (mut story, it) = scene(Regime::RunAhead);
+    bind(&mut story, it);
+    story.does(2, async move |t| {
+        t.lock(it.guard).await;
+        t.set(it.x, 7).await;
+    });
+    story.cut(1, 4);
+    story.does(2, async move |t| t.unlock(it.guard).await);
+    story.writes(2, it.mutex, it.flag, 7);
+    story.reads(4, it.mutex, it.flag);
+    assert_eq!(look_meanwhile(&mut story, it.x), 7);
 }
 
 #[test]

@@ -48,6 +48,7 @@ use crate::witnesses::*;
 
 catches! {
     freed_stores: UnlockOutrunsFreedStores by stores_to_a_freed_block_do_not_race_with_its_next_life saying "the program has none",
+    unsaved_at_a_breach: BreachMissesUnsavedReleases by a_breach_waits_for_a_release_that_has_yet_to_reach_its_home saying "wrong byte",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
