@@ -52,6 +52,11 @@ Processor time of `migrate --stack 1 --work 100 -O3 -march=native` for each upda
 | Through the thunk that saves all vector registers | 87 ns | 217 ns, since SSE followed AVX-512 at every call |
 | Twenty instructions on general registers, and a list of 1,024 | 27 ns | 22 ns |
 
+## What a review found
+
+The quick list took a handler's update for one of the section that the handler had interrupted, so the handler's next load missed it. Each place now says whether it is in a section.
+And a posted addition raises no exception. Carrying the flags back would cost a message, so a program that imports `fetestexcept` or its like posts nothing.
+
 ## Round trips
 
 With its region, on 16 nodes, by `lockclock_hops`. Each is the same on 4.

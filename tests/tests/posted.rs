@@ -57,6 +57,11 @@ fn so_it_does_in_cpp_and_fortran() {
     }
 }
 
+#[test]
+fn a_program_that_tests_for_exceptions_finds_them() {
+    compare("posted_overflow.c", "-O2 -lm", &[""]);
+}
+
 #[track_caller]
 fn are_right(flags: &str, options: &[&str], stories: &[&str]) {
     let sandbox = Sandbox::new();
@@ -87,7 +92,7 @@ fn no_update_is_lost_beside_real_sections_outsiders_and_other_teams() {
 
 #[test]
 fn nor_beside_signal_handlers() {
-    are_right("", &MODES[..1], &["handlers"]);
+    are_right("", &MODES[..1], &["handlers", "handlers_in_sections"]);
 }
 
 #[test]

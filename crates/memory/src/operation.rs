@@ -137,28 +137,33 @@ pub struct Posting {
     pub lanes: usize,
     /// The compiler has been allowed to regroup sums of floats.
     pub is_associative: bool,
+    /// The place is in an additive section. A signal's handler may interrupt that, and make other updates.
+    pub is_in_section: bool,
 }
 
 impl From<Posting> for u32 {
-    fn from(Posting { operation, bytes, lanes, is_associative }: Posting) -> Self {
+    fn from(Posting { operation, bytes, lanes, is_associative, is_in_section }: Posting) -> Self {
         Self::from_le_bytes([
             operation as u8,
             bytes as u8 | u8::from(is_associative) << 7,
             lanes as u8 - 1,
             0,
-        ])
+        ]) | Self::from(is_in_section) << Posting::SECTION_BIT
     }
 }
 
 impl Posting {
     /// In the place of one: the code has found that what it took for an update is none.
     pub const REFUSED: u32 = u32::MAX;
+    /// Which bit of the number is [`Self::is_in_section`].
+    pub const SECTION_BIT: u32 = 14;
 
     /// `None` for that, or if a later release has written the number.
     #[inline(always)]
     pub fn decode(number: u32) -> Option<Self> {
         let [operation, size, more, _] = number.to_le_bytes().map(usize::from);
         let operation = *Operation::ALL.get(operation)?;
-        Some(Self { operation, bytes: size & 15, lanes: 1 + more, is_associative: size >> 7 == 1 })
+        let (is_associative, is_in_section) = (size >> 7 == 1, number >> Self::SECTION_BIT & 1 == 1);
+        Some(Self { operation, bytes: size & 15, lanes: 1 + more, is_associative, is_in_section })
     }
 }

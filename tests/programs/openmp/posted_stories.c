@@ -140,6 +140,29 @@ static void handlers(void) {
     CHECK(load(&counter) == adds + load(words));
 }
 
+static _Alignas(4096) struct { atomic_long ticks; long image[500]; } page;
+static __thread long handled, missed;
+
+static void count_and_look(int signal) {
+    atomic_fetch_add_explicit(&page.ticks, 1, memory_order_relaxed);
+    missed += atomic_load(&page.ticks) < ++handled;
+}
+
+/* A handler's update is no part of the section that it interrupts. */
+static void handlers_in_sections(void) {
+    long sections = 0;
+    signal(SIGALRM, count_and_look);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL);
+    while (atomic_load(&page.ticks) < 50) {
+#pragma omp parallel reduction(+ : sections)
+        for (int turn = 0; turn < 1000; turn++, sections++)
+#pragma omp critical
+            for (int i = 0; i < 500; i++) page.image[i] += i;
+    }
+    setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), signal(SIGALRM, SIG_IGN);
+    CHECK(!missed && page.image[1] == sections);
+}
+
 /* One round of stacking in three ways, within a region and at its end. */
 static void stack(float *image, int round) {
 #pragma omp parallel
@@ -179,5 +202,5 @@ static void image_until_told(void) {
 int main(int count, char **arguments) {
 #define STORY(name) if (!strcmp(arguments[1], #name)) name(), puts("right")
     STORY(own_words); STORY(awaited); STORY(freed); STORY(mixed_sections); STORY(outsider); STORY(nested); STORY(handlers);
-    STORY(image); STORY(image_until_told);
+    STORY(handlers_in_sections); STORY(image); STORY(image_until_told);
 }

@@ -229,7 +229,7 @@ impl Sites {
         for line in &copy.lines {
             code += &match *line {
                 Line::Instruction(ref instruction) => format!("{instruction}\n"),
-                Line::Post(ref post) => self.post(post, is_associative),
+                Line::Post(ref post) => self.post(post, is_associative, copy.section.is_some()),
                 Line::Unwinding(ref directive) if self.unwinds => {
                     self.follow(directive.trim());
                     format!("{directive}\n")
@@ -253,7 +253,7 @@ impl Sites {
         )
     }
 
-    fn post(&mut self, post: &Post, is_associative: bool) -> String {
+    fn post(&mut self, post: &Post, is_associative: bool, is_in_section: bool) -> String {
         let &Post { target: (ref target, offset), operation, bytes, lanes, ref operands, has_avx } = post;
         let mut steps = borrowing_rcx(&format!(
             "{}; leaq {offset}(%rcx), %rcx; movq %rcx, {ADDRESS}(%rsp)",
@@ -262,7 +262,7 @@ impl Sites {
         for (operand, place) in operands.iter().zip([0, SECOND_FACTOR]) {
             steps += &self.put_operand(operand, place, has_avx);
         }
-        let posting = Posting { operation, bytes, lanes, is_associative }.into();
+        let posting = Posting { operation, bytes, lanes, is_associative, is_in_section }.into();
         let slowly = self.call_with(&thunks::post(posting));
         steps += &if lanes > 1 || operation.is_fused() {
             slowly

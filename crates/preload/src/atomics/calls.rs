@@ -99,7 +99,7 @@ const SECOND_FACTOR: usize = 16;
 
 // For updates whose results are unused. Their operands lie at the program's stack pointer, with room to spare after them.
 with_site!("__lockclock_post", "rcx", |first: usize, operands: *const u8, posting: u32; site| -> () {
-    let Some(Posting { operation, bytes, lanes, is_associative }) = Posting::decode(posting) else {
+    let Some(Posting { operation, bytes, lanes, is_associative, .. }) = Posting::decode(posting) else {
         if posting == Posting::REFUSED {
             stop(format_args!("combined a reduction into another place than it read from; make that reduction by itself"));
         }

@@ -60,6 +60,7 @@ pub fn watch() -> Vec<Found> {
         spinning::start();
     }
     output::note_libraries();
+    posted::note_libraries();
     sites::watch()
 }
 
@@ -67,6 +68,7 @@ pub fn watch() -> Vec<Found> {
 pub fn adopt(files: &[Found], has_one_lock: bool) {
     spinning::start();
     output::note_libraries();
+    posted::note_libraries();
     sites::adopt(files);
     runs::HAS_ONE_LOCK.set(has_one_lock);
 }

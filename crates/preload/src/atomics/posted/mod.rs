@@ -12,7 +12,7 @@ pub use own_thread::{OwnThread, rounding, run};
 
 use super::{kept, off_shared_stack, runs, ticks};
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, MAIN, Solo, me};
-use crate::base::{layout, single_thread};
+use crate::base::{image, layout, single_thread};
 use crate::{heap, synchronisation};
 use lockclock::runtime::{self, Deadline, withheld};
 use lockclock_memory::{Address, PAGE_SIZE, Page};
@@ -20,6 +20,7 @@ use lockclock_protocol::Limits;
 use lockclock_protocol::call::{Access, Call};
 use lockclock_protocol::posted::{self, Log, Update};
 use lockclock_sys::clock;
+use std::ffi::CStr;
 use std::time::Duration;
 
 /// No update waits longer, though no thread seems to be polling for it. But to settle publishes all that the thread has written, so one
@@ -36,6 +37,8 @@ const RUNTIMES_FRAMES: usize = 4 * PAGE_SIZE;
 static HAS_LOG: Flag = Flag::new();
 /// Whether the services are passing on what must come before it. Their own calls do not settle it.
 static IS_PASSING_ON: Flag = Flag::new();
+/// Whether the program may ask which exceptions a thread's arithmetic has raised. A posted update raises none.
+static TESTS_EXCEPTIONS: Flag = Flag::new();
 static STATE: Solo<State> = Solo::new();
 
 struct State {
@@ -64,7 +67,7 @@ impl State {
             if std::mem::replace(&mut self.is_pen_sections, is_sections) != is_sections {
                 pen::forget_pages();
             }
-            pen::open(page);
+            pen::open(page, is_sections);
         }
     }
 }
@@ -131,11 +134,26 @@ fn post_slowly(update: Update, stack: usize) -> bool {
     })
 }
 
+/// Notes whether the executable tests for exceptions, or a library that posts. Others, such as NumPy, test only their own arithmetic.
+pub fn note_libraries() {
+    const TESTS: [&CStr; 4] = [
+        c"fetestexcept",
+        c"fegetexceptflag",
+        c"__ieee_exceptions_MOD_ieee_get_flag",
+        c"__ieee_exceptions_MOD_ieee_get_status",
+    ];
+    let is_such = |(index, file): (usize, &image::Object)| {
+        (index == 0 || file.imports(c"__lockclock_post")) && TESTS.iter().any(|name| file.imports(name))
+    };
+    TESTS_EXCEPTIONS.set(runtime::privately(|| image::objects().iter().enumerate().any(is_such)));
+}
+
 /// Whether a thread that has company may post now.
 fn may_post() -> bool {
     let is_free = || kept::has_one() || runtime::inspect(|worker| worker.held().next().is_none());
     // Between regions `main` may become single at any unlock.
     (me() != MAIN || single_thread::is_leading())
+        && !TESTS_EXCEPTIONS.get()
         && ticks::are_running()
         && !runtime::in_handler()
         && !runtime::ordering::has_begun()

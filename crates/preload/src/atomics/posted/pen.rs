@@ -3,9 +3,10 @@
 //! A call of Rust from compiled code must save every vector register, and costs five times what the native atomic does.
 //!
 //! Why it is safe. The pen takes only updates of pages that it has been [opened](open) for, from the program's thread, while that has the
-//! rounding that it had then. Whoever uses a log [drains](drain) and closes the pen first. A signal's handler may do that between any two
-//! instructions. So the routine marks the pen as busy, which keeps handlers from writing there, and an entry counts only once one
-//! instruction has found the pen still so. No handler opens it.
+//! rounding that it had then. A section's pen takes no atomic's update, which only a handler could make.
+//! Whoever uses a log [drains](drain) and closes the pen first. A signal's handler may do that between any two instructions. So the routine
+//! marks the pen as busy, which keeps handlers from writing there, and an entry counts only once one instruction has found the pen still so.
+//! No handler opens it.
 
 use super::own_thread::{CONTROLS, controls, rounding_of};
 use crate::base::context::Solo;
@@ -29,6 +30,7 @@ struct Pen {
     state: AtomicU64,
     /// The program's thread's own pointer.
     owner: AtomicU64,
+    /// The thread's, and one more if it is a section's pen.
     controls: AtomicU32,
     /// The number of each page that it takes, at the place that its low bits give.
     pages: [AtomicU64; PLACES],
@@ -57,7 +59,8 @@ unsafe extern "C" fn __lockclock_post_quickly() {
         "push rax; push rdx; push rsi; push rdi; .cfi_adjust_cfa_offset 32",
         "lea rsi, [rip + {pen}]",
         "mov rax, fs:[0]; cmp rax, [rsi + {owner}]; jne 2f",
-        "stmxcsr [rsp - 4]; mov eax, [rsp - 4]; and eax, {controls_mask}; cmp eax, [rsi + {controls}]; jne 2f",
+        "stmxcsr [rsp - 4]; mov eax, [rsp - 4]; and eax, {controls_mask}",
+        "bt ecx, {section_bit}; adc eax, 0; cmp eax, [rsi + {controls}]; jne 2f",
         "mov rdi, [rsp + 48 + 64]",
         "movzx eax, ch; and eax, 15; dec eax; test eax, edi; jnz 2f",
         "mov rax, [rsi + {state}]; test al, {unusable}; jnz 2f; cmp eax, {full}; jae 2f",
@@ -82,6 +85,7 @@ unsafe extern "C" fn __lockclock_post_quickly() {
         pages = const offset_of!(Pen, pages),
         entries = const offset_of!(Pen, entries),
         controls_mask = const CONTROLS,
+        section_bit = const Posting::SECTION_BIT,
         unusable = const BUSY | CLOSED,
         busy = const BUSY,
         full = const ENTRIES as u64 * ENTRY_BYTES,
@@ -94,13 +98,13 @@ unsafe extern "C" fn __lockclock_post_quickly() {
 
 /// Has the pen take the updates of one more page, and of those that it has taken since it last [forgot](forget_pages) them. It must be
 /// empty, and the caller no handler.
-pub fn open(page: Page) {
+pub fn open(page: Page, is_sections: bool) {
     let (place, owner) = (page.0 as usize % PLACES, thread_pointer());
     if PEN.pages[place].swap(page.0, Relaxed) == 0 {
         PLACES_USED.with(|places| places.push(place));
     }
     PEN.owner.store(owner, Relaxed);
-    PEN.controls.store(controls(), Relaxed);
+    PEN.controls.store(controls() + u32::from(is_sections), Relaxed);
     compiler_fence(std::sync::atomic::Ordering::SeqCst);
     PEN.state.store(0, Relaxed);
 }
