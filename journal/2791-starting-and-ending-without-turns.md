@@ -29,3 +29,9 @@ Before its first thread, `main` decodes each unmarked library. With FFTW that ta
 The build ID alone lost as its name, since a patched file keeps that. The home folder lost too: on a cluster that is a file server, which every rank would wait for.
 
 **Left.** Of the 55, wardens and nodes take about 18 to begin and end, and first faults about 25: each size class and record lies in a block of its own. Under `--on-failure stop` each start is logged on a second machine, which is two trips a thread.
+
+## Not built: new files without a wait
+
+Under `restart` each new file still takes 2.1 trips: one to log its name, and one for its first burst. To log the job's own folder once, and send those records without waiting, is not enough.
+A machine that dies in that trip leaves a file which the log does not name. Going back could then neither remove it, since it may be a rival's, nor keep it, and to stop would strike every job that writes files all the time.
+The proof would be a ledger of those records on the folder's own file system, beside the tally, which going back merges into the log. That was argued, and not built.

@@ -5,10 +5,10 @@ Counts are from `lockclock_hops`, on 16 emulated nodes of one thread (`tests/pro
 | Round trips | Before | Probes, streams and the tree | With the rest |
 |---|---|---|---|
 | `main` fills 16 MB | 12 | 2 | 2 |
-| Each thread fills 1 MB | 10 | 7.5 | 4 to 5.5 |
+| Each thread fills 1 MB | 10 | 7.5 | 4 |
 | All read 4 MB that `main` has filled | 27 | 7.5 | 5.5 |
 | Each reads its own 1 MB of that | 12 | 7.5 | 5.5 |
-| `main` reads 1 MB from each | 12 | 5.5 | 5.5 |
+| `main` reads 1 MB from each | 12 | 5.5 | 5.5 to 7 |
 | All fill rows of 400 bytes that lie among each other | 54 | 26 | 14 to 36 |
 | MB on the wire for eight rounds of those rows, which are 33 | 567 | 165 | 126 |
 
