@@ -21,3 +21,8 @@ The largest loss was the news that came unasked ([2750](2750-the-runtimes-own-lo
 | After any publication in the midst of the loop, a fault to the node for nearly each row | 500,000 in all |
 
 To open all of a block's granted rows at one fault would halve the second. It was not built.
+
+## A lazy call
+
+With its counter posted, `--ramp 1` on 8 nodes still sent 418 MB where the static loop sent 61. Each thread settled its log just once: its first call for the next chunk was bound lazily, and the loader's store lay on the counter's page.
+Linked with `-z now` it sent 48 MB. So OpenMP's constructs are now bound at the start. Any other function that a thread first calls after such an update still costs that publication.

@@ -57,6 +57,21 @@ pub fn bind_aliases(file: &Object) {
     }
 }
 
+/// Binds a file's calls of OpenMP's constructs now, to what the loader would find. A lazy call stores to the page of the first globals. If the
+/// thread has posted an update of one, as of a counter at the end of its first chunk, that store settles it, and so publishes everything.
+pub fn bind_openmp(file: &Object) {
+    let is_construct = |name: &CStr| name.to_bytes().starts_with(b"GOMP_");
+    if file.names().any(|(name, kind)| kind == Definition::None && is_construct(name)) {
+        let files = image::objects();
+        let ours = |name: &CStr| {
+            let (first, address) = files.iter().find_map(|it| Some((it, it.symbol(name)?)))?;
+            (first.is_this_library() && files[0].stub(name).is_none()).then_some(address)
+        };
+        // SAFETY: each is the first definition of its name.
+        unsafe { file.rebind(|name| is_construct(name).then(|| ours(name))?) };
+    }
+}
+
 /// Takes a library that replaces both `malloc` and `operator new` out of use. Our `malloc` comes before its own anyway, and C++'s
 /// library has operators that call ours. The process must have only this thread, and have allocated nothing that it will free.
 pub fn set_allocator_aside() {

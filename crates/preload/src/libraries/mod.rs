@@ -104,6 +104,7 @@ pub fn refuse_private_routine(routine: usize) {
 unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> bool, is_first: bool) {
     crate::trust::label(object);
     bypasses::bind_aliases(object);
+    bypasses::bind_openmp(object);
     heap::wrappers::note_programs(object);
     compilers::set_aside(object);
     for globals in object.globals(is_shared_variable) {
