@@ -35,6 +35,9 @@ Ordinary habits, on real processes: 4 nodes, 8 threads, 100 packed records, `con
 | two locks at a time | 6.4, 3,140 | 7.0, 3,140 | 3.1% |
 | read-write locks | 9.4, 1,410 | 7.8, 1,100 | 45% |
 
+A read-write lock is made of several mutexes, which share its own bytes. Naming the innermost of them in proposals took spread records from 47% loose to 24%, and packed ones stayed at 44%.
+What still breaches there was not found. `survey` makes 0.10 faults a section where `auto` makes 0.04, with as many bytes and 0.18 packets against 0.15.
+
 With a checkpoint every 300 ms, records alone were 1.0% loose, which is their start.
 
 ## Choices
@@ -44,7 +47,7 @@ A prototype had the same rules. These differ from it.
 **Bind when a debt is paid, and not when it is made.** The prototype asked after every loose release, and had to guess which locks travel. Its `hot` fell from 13,000 sections a second to 8,000, and a private mutex
 never bound, so every record's token waited for it. A payment at the gate is the very cost that a binding spares. A lock that is used alone never pays, and a private one beside records does.
 `scatter` writes a new page each time, so that comes too late: it is also bound as it is fetched, once a node has paid 16 debts and its sections usually write what they fetch. That left 3% loose with 4,000 locks.
-With 300 it left 24%, since kept tokens were exempt. They no longer are where most debts are paid.
+With 300 it left 24%, since kept tokens were exempt. They no longer are where most debts are paid, and it leaves 2%.
 
 **The loose clock is in no log.** The prototype put it in each saved release, which changes the format on disk and needs three migrations. It now travels only with the token. A home that has lost track,
 because the token was out or the shard is new to it, has recovery write the lock back. That costs one write-back for each kept token in each epoch.
@@ -62,6 +65,8 @@ if fewer than eight releases were spared. A page that is always wanted without i
 
 **Debts are the node's.** By worker, each local hand-over would have to merge them. A token waits only for those older than its last unlock, so a stream of new ones cannot hold it. The price is that one stalled node
 with a copy of a loose lock's page holds up every token that its debtors have used since, until it answers or is dropped.
+
+**A rank with threads is gated too.** The prototype had it publish at every unlock. What one thread stores within another's section is bound to that section's lock, and the gate passes that on like any other.
 
 **Publications still write back every lock that their worker has used,** bound or not. Held-back bytes and repeated nested bytes rely on that, and `auto` does the same.
 
