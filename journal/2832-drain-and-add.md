@@ -16,3 +16,7 @@
 
 **Stragglers.** Time at barriers would blame the machine to which the program gives most work. The kernel's `schedstat` and steal time tell what the workers wanted and what they got, which the program cannot skew. It misses a slow processor or link.
 Below 40% a machine is drained, since those that take its threads may run at half speed.
+
+**Newcomers found nothing.** Any majority of wardens without a job may found one. Once the command starts wardens again, a majority of those can outlive the members, and only the order of their starts kept them from running the program again on top of its files. So they are told that the job has begun, and the command ends when only such are left.
+
+**A join gives up no copy.** The independent check took a machine in while memory was short. The deal shed copies as after a failure, and the next death ended the job. A drain may still shed some, and says so.

@@ -242,7 +242,7 @@ impl<'a> Head<'a> {
 
     fn follow(&mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
         let mut quiet = Stopwatch::start();
-        while !self.open.is_empty() && !self.is_out_of_patience(quiet.elapsed())? {
+        while !self.open.is_subset(&self.changes.newcomers) && !self.is_out_of_patience(quiet.elapsed())? {
             let event = events.recv_timeout(TICK).ok();
             if let Some(Event::Closed(machine)) = event {
                 self.changes.note_closed(machine);
@@ -261,6 +261,7 @@ impl<'a> Head<'a> {
                 return Ok(Outcome::interrupted(Interrupted(signal)));
             }
             self.try_lost_machines();
+            self.take_up_deferred();
             if is_progress || WRITERS.load(Relaxed) > 0 {
                 quiet = Stopwatch::start();
             }
@@ -379,7 +380,9 @@ impl<'a> Head<'a> {
                 }
             }
             Event::Up(_, Up::Progress(progress)) => self.report.hear(progress),
+            Event::Up(machine, Up::Stage(_, signals::Stage::Running)) => self.changes.note_member(machine),
             Event::Up(_, Up::Beat | Up::Stage(..) | Up::Errors(_)) => {}
+            Event::Up(machine, Up::Leaving) => _ = self.changes.leaving.insert(machine),
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
             Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
             Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),

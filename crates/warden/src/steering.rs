@@ -109,6 +109,9 @@ fn take_notice(warden: &Arc<Warden>, release: &dyn Fn()) {
     if !may_leave {
         return;
     }
+    if warden.streams == Streams::Heads {
+        tell(&Up::Leaving);
+    }
     // A machine that shuts down signals every process, and what the program makes of that must be undone.
     if has_program_ended || children().into_iter().any(|node| is_pending(node.as_raw_pid())) {
         leave_at_once();

@@ -29,6 +29,8 @@ pub enum Streams {
 pub enum Down {
     Input(usize, ByteBuf, Rest),
     Shown(u64),
+    /// The job had begun before this warden was started.
+    Begun,
     /// The answer to this incarnation's [`Up::Rewrite`].
     Rewritten(u32),
     Adjourn,
@@ -78,6 +80,8 @@ pub enum Up {
     Steered(lockclock_launch::steering::Answer),
     /// This machine has left in good order, and is not to be started again unasked.
     Dismissed,
+    /// It is about to leave so.
+    Leaving,
     /// This file is to be removed when the job has ended.
     Stash(std::ffi::OsString),
     /// The machines of the last incarnation, whose last errors may still be on their way.

@@ -100,8 +100,12 @@ pub fn run(
         } else {
             warden.with(|state| state.has_been_spare = true);
             warden.end_leftovers();
-            if streams == Streams::Own && !warden.with(|state| state.logic.is_dismissed) {
-                say("the job is running without this machine, and will take it in once it can");
+            match (streams, warden.with(|state| state.logic.is_dismissed)) {
+                (Streams::Own, false) => {
+                    say("the job is running without this machine, and will take it in once it can")
+                }
+                (Streams::Heads, true) => tell(&Up::Leaving),
+                _ => {}
             }
         }
     };
@@ -300,6 +304,7 @@ fn obey_head(warden: &Arc<Warden>) {
                 Down::Join => super::steering::obey(&warden, true),
                 Down::Replace(machine, host) => warden.setting.replacements.insert(machine, host),
                 Down::Query => describe(state),
+                Down::Begun => state.logic.agreement.note_begun(),
                 Down::Shun(machine) => state.logic.agreement.note_gone(machine),
                 Down::Admit(machine) => state.logic.agreement.note_late(machine),
                 Down::End(ending) => state.logic.agreement.end(ending),

@@ -66,6 +66,16 @@ fn sigterm_drains_machines_that_have_both_copies_of_a_share() {
 }
 
 #[test]
+fn a_new_machine_waits_for_the_place_of_one_that_is_leaving() {
+    let mut fleet = Fleet::start("--nodes 4");
+    signal(warden(&fleet.advance(), 2), Signal::TERM);
+    fleet.job.eventually("it to leave", || fleet.job.stderr().contains("has left").then_some(()));
+    fleet.steer("add", 9).success();
+    assert_eq!(hosts(&fleet.advance()), [1, 3, 4, 9]);
+    fleet.finish();
+}
+
+#[test]
 fn a_machine_whose_every_process_has_had_sigterm_leaves_without_a_timeout() {
     let mut fleet = Fleet::start("--nodes 4");
     let status = fleet.advance();

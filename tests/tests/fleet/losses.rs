@@ -42,3 +42,19 @@ fn but_it_stops_if_it_has_written_a_file_or_prints_something_else() {
         assert_eq!(finished.stdout.lines().count(), 1);
     }
 }
+
+#[test]
+fn machines_that_come_back_after_all_have_died_neither_begin_the_job_again_nor_delay_its_end() {
+    let mut fleet = Fleet::start("--nodes 5");
+    let status = fleet.advance();
+    let survivors = [4, 5].map(|host| crate::support::warden(&status, host));
+    kill(&status, &[1, 2, 3]);
+    let _additions = [3, 2, 1].map(|host| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        fleet.sandbox.start(&format!("add --name {} 127.0.0.{host}", fleet.sandbox.job_name()))
+    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    survivors.into_iter().for_each(|it| lockclock_tests::signal(it, lockclock_tests::Signal::KILL));
+    let said = fleet.job.finish().failure();
+    assert!(said.contains("every machine is gone from the job") && !said.contains("giving up"), "{said}");
+}

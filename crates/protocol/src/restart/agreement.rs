@@ -79,6 +79,8 @@ pub struct Agreement {
     late: BTreeSet<u16>,
     /// Whether the job is to go on from its machines' disks.
     pub(super) is_resuming: bool,
+    /// Whether the job is known to have begun before this warden was started.
+    is_newcomer: bool,
     /// When this member first found a part of the checkpoint missing, and the machines that may have it.
     lacking_since: Option<Duration>,
     awaited: BTreeSet<Peer>,
@@ -114,6 +116,11 @@ impl Agreement {
     /// How the job ended, if it has.
     pub fn ending(&self) -> Option<&Ending> {
         self.own.ending.as_ref().or(self.given_up.as_ref())
+    }
+
+    /// Notes that the job has begun already. Newcomers that outlive its members must not begin it again, on top of its files.
+    pub fn note_begun(&mut self) {
+        self.is_newcomer = true;
     }
 
     /// Ends this warden's part, and tells nobody.
@@ -554,7 +561,8 @@ impl Agreement {
             beats.find(|beat| beat.promise == Some(self.own.from)).map(|beat| beat.from)
         };
         let machines = self.audience.machines();
-        if Self::may_form_without(self.gone.len(), machines, self.is_resuming)
+        if !self.is_newcomer
+            && Self::may_form_without(self.gone.len(), machines, self.is_resuming)
             && let Some(members) = (0..machines).filter(|it| !self.gone.contains(it)).map(promised).collect()
         {
             self.enter(Incarnation::first(members), now);

@@ -7,7 +7,7 @@
 //! Why it is safe. A copy is given up only if another machine holds that share. Fewer copies can make a later loss stop
 //! the job, with the reason, and nothing worse.
 
-use super::{CheckpointId, Holding, Peer, Size};
+use super::{Changes, CheckpointId, Holding, Peer, Size};
 use crate::racks::{Racks, Ring};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -134,13 +134,13 @@ impl Holders {
     }
 }
 
-/// One for each share, given the machines that saved them. The `newcomers` relieve the others. An error names those that are on none of these machines.
+/// One for each share, given the machines that saved them. Those that have joined relieve the others. An error names those that are on none of these machines.
 pub(super) fn deal(
     machines: &[(Peer, Holding)],
     checkpoint: CheckpointId,
     savers: &[Peer],
     copies: usize,
-    newcomers: &[Peer],
+    changes: &Changes,
 ) -> Result<Vec<Keeping>, Vec<usize>> {
     let peers = Vec::from_iter(machines.iter().map(|(peer, _)| *peer));
     let mut found = vec![(Size::default(), Vec::new()); savers.len()];
@@ -156,7 +156,7 @@ pub(super) fn deal(
     }
     let mut rooms: Rooms = machines.iter().map(|(peer, has)| (*peer, Room::of(has, checkpoint))).collect();
     let mut runners = choose_runners(&peers, savers, &found, &mut rooms);
-    relieve(machines, newcomers, &found, &mut runners, &mut rooms);
+    relieve(machines, &changes.joined, &found, &mut runners, &mut rooms);
     let mut shares = Vec::new();
     for ((Size { bytes, .. }, mut holders), runner) in found.iter().cloned().zip(runners) {
         let source = holders[0];
@@ -167,6 +167,10 @@ pub(super) fn deal(
     let all = Holders::new(&peers, copies);
     for (index, (share, (_, had))) in shares.iter_mut().zip(&found).enumerate() {
         share.replenish(&all, index, copies, &mut rooms);
+        // They have just run as much beside these copies, and nobody has asked for a change that could cost the job.
+        if changes.only_adds() {
+            share.holders.extend(Vec::from_iter(had.iter().filter(|it| !share.holders.contains(it))));
+        }
         let needy = BTreeSet::from_iter(share.holders.iter().copied().chain([share.runner]));
         share.lacking = needy.into_iter().filter(|it| !had.contains(it)).collect();
     }
@@ -326,7 +330,27 @@ mod tests {
             let holding = Holding { room: Some(room * BYTES), ..Holding::default() };
             machines.push((Peer { machine: 5, ..Peer::default() }, holding));
         }
-        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2, &[]).unwrap()
+        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2, &Changes::default())
+            .unwrap()
+    }
+
+    #[test]
+    fn no_copy_is_given_up_to_take_a_machine_in() {
+        let peers = [0, 1, 2, 3].map(|machine| Peer { machine, ..Peer::default() });
+        let (layout, id) = (Incarnation::first(peers[..3].into()).layout(2), CheckpointId::default());
+        let machines = peers.map(|peer| {
+            let held = (0..).zip(&layout).filter(|(_, holders)| holders.contains(&peer));
+            let shares = held.map(|(index, _)| ((id, index), Size { bytes: BYTES, workers: 1 })).collect();
+            (peer, Holding { shares, room: Some(BYTES), ..Holding::default() })
+        });
+        let (savers, mut changes) =
+            (Vec::from_iter(layout.iter().map(|holders| holders[0])), Changes::default());
+        changes.joined.push(peers[3]);
+        for is_lossless in [false, true] {
+            changes.is_lossless = is_lossless;
+            let shares = deal(&machines, id, &savers, 2, &changes).unwrap();
+            assert_eq!(shares.iter().all(|it| it.holders.len() >= 2), is_lossless);
+        }
     }
 
     #[test]

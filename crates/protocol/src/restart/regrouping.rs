@@ -66,6 +66,11 @@ impl Changes {
             && !(self.dismissed.is_empty() && self.leaving.is_empty() && self.joined.is_empty())
     }
 
+    /// Whether machines have joined where the workers stood, and nothing else has happened.
+    pub(super) fn only_adds(&self) -> bool {
+        self.is_lossless && !self.joined.is_empty() && self.left.is_empty() && self.leaving.is_empty()
+    }
+
     /// Those of the successor of `current`, and which of the `chosen` machines that has.
     pub(super) fn after(
         current: &Incarnation,

@@ -243,7 +243,7 @@ impl Incarnation {
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
-        let shares = custody::deal(machines, checkpoint, &latest.savers, copies, &changes.joined);
+        let shares = custody::deal(machines, checkpoint, &latest.savers, copies, &changes);
         let origin = self.common_origin(machines);
         let mut next = Self {
             number: latest.era.max(self.number + 1),

@@ -51,6 +51,11 @@ impl Wardens {
 pub struct Changes {
     /// The machines whose connections have yet to close.
     pub connected: BTreeSet<u16>,
+    /// Those whose wardens were started later, and have run no node yet. Alone they can do nothing.
+    pub newcomers: BTreeSet<u16>,
+    /// Those that are about to go, and the requests that wait for their places.
+    pub leaving: BTreeSet<u16>,
+    deferred: Vec<(Request, Asker)>,
     dismissed: BTreeSet<u16>,
     /// For each that is lost: when it is tried next, and how long after the last try that is.
     retries: BTreeMap<u16, (Instant, Duration)>,
@@ -61,6 +66,12 @@ pub struct Changes {
 impl Changes {
     pub fn is_awaited(&self, machine: u16) -> bool {
         self.askers.contains_key(&machine)
+    }
+
+    /// Its warden runs nodes. If it was to leave, that has been taken back.
+    pub fn note_member(&mut self, machine: u16) {
+        self.newcomers.remove(&machine);
+        self.leaving.remove(&machine);
     }
 
     pub fn note_dismissed(&mut self, machine: u16) {
@@ -79,6 +90,7 @@ impl Changes {
 
     pub fn note_closed(&mut self, machine: u16) {
         self.connected.remove(&machine);
+        self.leaving.remove(&machine);
         self.askers.remove(&machine).into_iter().for_each(|(asker, answer)| asker.answer(answer));
         let gap = self.retries.get(&machine).map_or(RETRY_GAPS[0], |it| RETRY_GAPS[1].min(it.1 * 2));
         self.retries.insert(machine, (Instant::now() + gap, gap));
@@ -87,6 +99,14 @@ impl Changes {
 
 impl Head<'_> {
     pub(super) fn handle_request(&mut self, request: Request, asker: Asker) {
+        let Changes { leaving, connected, .. } = &self.changes;
+        let must_wait = |host| match self.setting.machine_named(host) {
+            Ok(machine) => leaving.contains(&machine),
+            Err(_) => !leaving.is_empty() && connected.len() == usize::from(self.setting.job.machines),
+        };
+        if matches!(&request, Request::Add(host) if must_wait(host)) {
+            return self.changes.deferred.push((request, asker));
+        }
         let machine = match &request {
             _ if self.end.is_some() || self.is_adjourning => Err("the job is ending".into()),
             _ if !self.unheard.is_empty() => Err("the job is still starting".into()),
@@ -120,6 +140,12 @@ impl Head<'_> {
         }
     }
 
+    pub(super) fn take_up_deferred(&mut self) {
+        for (request, asker) in std::mem::take(&mut self.changes.deferred) {
+            self.handle_request(request, asker);
+        }
+    }
+
     /// Gives a new host the place of one that is gone.
     fn make_room_for(&mut self, name: &str) -> Result<u16, String> {
         let hosts = Cluster::of_hosts(name, Role::Head).map_err(|error| format!("{error:#}"))?.hosts;
@@ -148,7 +174,9 @@ impl Head<'_> {
             start(self.setting, &self.surroundings, machine, self.events.clone(), is_quiet, None)?,
         );
         self.changes.connected.insert(machine);
+        self.changes.newcomers.insert(machine);
         self.absent.insert(machine, false);
+        self.wardens.tell(machine, Down::Begun);
         let gone = (0..self.setting.job.machines).filter(|it| *it != machine && !self.living.contains(it));
         gone.map(Down::Shun)
             .chain([Down::Shown(self.shown)])
