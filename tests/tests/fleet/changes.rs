@@ -94,16 +94,16 @@ fn a_machine_with_its_own_command_is_drained_and_is_taken_in_when_that_is_run_ag
     sandbox.write_key("key", [7; 32]);
     let name = sandbox.job_name();
     let options = format!(
-        "--hosts 127.0.0.[1-3] --rejoin --key-file key --name {name} --on-failure restart --failure-timeout 20s"
+        "--hosts 127.0.236.[1-3] --rejoin --key-file key --name {name} --on-failure restart --failure-timeout 20s"
     );
     let start = |index| sandbox.start(&format!("run {options} --host-index {index} -- ./count_until_told"));
     let [first, second, third] = [0, 1, 2].map(start);
     await_status(&sandbox, &first, |_| true);
-    sandbox.run(&format!("drain --name {name} 127.0.0.2")).success();
+    sandbox.run(&format!("drain --name {name} 127.0.236.2")).success();
     second.finish().success();
-    assert!(sandbox.run(&format!("add --name {name} 127.0.0.2")).failure().contains("--rejoin"));
+    assert!(sandbox.run(&format!("add --name {name} 127.0.236.2")).failure().contains("--rejoin"));
     let again = start(1);
-    first.eventually("it to join", || first.stderr().contains("127.0.0.2 has joined").then_some(()));
+    first.eventually("it to join", || first.stderr().contains("127.0.236.2 has joined").then_some(()));
     fs::write(sandbox.path("finish"), "").unwrap();
     assert_eq!([first, again, third].map(|it| it.finish().success()).concat(), "sum is right\n");
 }
@@ -135,7 +135,7 @@ fn a_machine_that_is_too_small_is_dropped() {
     sandbox.write_key("key", [7; 32]);
     let meminfo = |total: u64, free: u64| format!("MemTotal: {total} kB\nMemAvailable: {free:12} kB\n");
     let run = format!(
-        "./lockclock run --hosts 127.0.0.[1-4] --key-file key --name {} --on-failure restart --failure-timeout 20s",
+        "./lockclock run --hosts 127.0.237.[1-4] --key-file key --name {} --on-failure restart --failure-timeout 20s",
         sandbox.job_name()
     );
     let commands = [4 << 20, 4 << 20, 65536, 4 << 20].into_iter().zip(0..).map(|(total, index)| {
@@ -150,7 +150,7 @@ fn a_machine_that_is_too_small_is_dropped() {
     let file = fs::File::options().write(true).open(sandbox.path("meminfo2")).unwrap();
     file.write_all_at(meminfo(65536, 100).as_bytes(), 0).unwrap();
     let finished = Vec::from_iter(commands.into_iter().map(|it| it.finish()));
-    assert!(finished[0].stderr.contains("127.0.0.3 has too little memory for its part"), "{finished:?}");
+    assert!(finished[0].stderr.contains("127.0.237.3 has too little memory for its part"), "{finished:?}");
     assert!(String::from_iter(finished.into_iter().map(|it| it.success())).contains("\"ok\":true"));
 }
 
