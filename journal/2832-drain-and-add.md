@@ -20,3 +20,5 @@ Below 40% a machine is drained, since those that take its threads may run at hal
 **Newcomers found nothing.** Any majority of wardens without a job may found one. Once the command starts wardens again, a majority of those can outlive the members, and only the order of their starts kept them from running the program again on top of its files. So they are told that the job has begun, and the command ends when only such are left.
 
 **A join gives up no copy.** The independent check took a machine in while memory was short. The deal shed copies as after a failure, and the next death ended the job. A drain may still shed some, and says so.
+
+**Stalls.** One run each, on 16 emulated machines with 16 MB each, at a load of 160 to 240 on 32 cores. The longest gap between two steps of 50 ms was 0.7 s for `drain`, 1.0 s for `add`, 2.4 s for SIGTERM and 6.3 s for a killed rack of four, with a timeout of 5 s.
