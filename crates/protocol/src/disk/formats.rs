@@ -25,6 +25,7 @@ pub fn decoder(format: u32) -> Option<Decoder> {
 
 mod eleven {
     use super::super::record::{self, Lineage};
+    use super::super::stored_job::StoredJob;
     use crate::registry::format_11::Registry;
     use crate::store::{Op, Piece, Seq};
     use crate::types::job::Job;
@@ -46,6 +47,7 @@ mod eleven {
     pub struct Label {
         run: Run,
         node: NodeId,
+        #[serde(with = "StoredJob")]
         job: Job,
         view: View,
     }

@@ -17,6 +17,7 @@ pub(crate) mod log_writer;
 mod reader;
 pub(crate) mod record;
 mod scratch;
+mod stored_job;
 
 pub use self::log::{Folder, Log};
 pub use census::Opening;

@@ -1,6 +1,7 @@
 //! What a node writes to its disk. Any change to these types, or to those in them, needs a new `frame::FORMAT`,
 //! and a way to read the old one in `formats`.
 
+use super::stored_job::StoredJob;
 use crate::registry::Registry;
 use crate::store::{Op, Piece, Seq};
 use crate::types::job::Job;
@@ -68,6 +69,7 @@ impl Run {
 pub struct Label {
     pub run: Run,
     pub node: NodeId,
+    #[serde(with = "StoredJob")]
     pub job: Job,
     pub view: View,
 }
