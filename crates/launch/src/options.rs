@@ -49,7 +49,7 @@ pub struct RunOptions {
     /// Nodes on each machine; they fail together
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub nodes_per_host: u16,
-    /// Consecutive ranks or threads that stay together on one node [default: the cores of the first node, or
+    /// Consecutive ranks or threads that stay together on one node [default: each node's own cores, or
     /// 1 if the machines are emulated]
     #[arg(long, value_name = "K", overrides_with = "workers_per_node")]
     pub workers_per_node: Option<NonZeroU16>,
