@@ -27,7 +27,7 @@ use lockclock_launch::trace::Group;
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Ending, Exit, Mode};
-use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Rewrite, Which};
+use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Peer, Rewrite, Which};
 use lockclock_sys::user_signal::PASSED;
 use lockclock_sys::warden;
 use signal_hook::consts::{SIGKILL, SIGTERM};
@@ -178,10 +178,13 @@ impl Running {
     }
 }
 
+fn member_with(term: &Term, Slot(slot): Slot) -> Peer {
+    term.incarnation.members[usize::from(slot / term.warden.setting.job.nodes_per_host)]
+}
+
 /// A job that has never formed has nothing to lose, and its user had better mend the network.
 fn heed(term: &Term, finding: Finding) -> bool {
-    let member =
-        |Slot(slot)| term.incarnation.members[usize::from(slot / term.warden.setting.job.nodes_per_host)];
+    let member = |slot| member_with(term, slot);
     // Once the incarnation is over, its supervisor's findings no longer matter.
     match finding {
         Finding::Unmet(slots) => drop(
@@ -330,6 +333,12 @@ impl Sink for Tap {
                 let cause = format!("{} has too little memory for its part", self.setting.host(slot));
                 // If the incarnation is over, the next finds that again.
                 return drop(self.term.with(|state| state.logic.leave_at_once(cause)));
+            }
+            // Their machines may be cut off from this one alone, which no monitor can see.
+            News::Notice(Notice::Snapshot(ref own)) if own.slot == slot => {
+                for member in own.status.out_of_reach.iter().map(|&it| member_with(&self.term, it)) {
+                    self.term.warden.with(|state| state.logic.agreement.note_broken(member, self.term.now()));
+                }
             }
             News::Notice(Notice::Joined) => note_stage(&self.term, Stage::Running),
             News::Notice(Notice::Ended(Ending { status, .. })) => {

@@ -48,6 +48,9 @@ pub fn linger(failure_timeout: Duration) -> Duration {
     failure_timeout * LINGER_TIMEOUTS + LINGER
 }
 
+/// The most nodes that a [`Status`] names as out of reach.
+const MAX_UNREACHED: usize = 4;
+
 /// How long a dismissed node waits for its last messages to be acknowledged.
 const DRAIN: Duration = Duration::from_secs(2);
 
@@ -276,6 +279,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         let has_seen_job = self.membership.has_seen_job();
         let Some(service) = &self.service else { return Status { has_seen_job, ..Status::default() } };
         let configuration = self.membership.configuration();
+        let unreached = service.links.out_of_reach(self.job().failure_timeout);
         Status {
             id: Some(service.me),
             epoch: Some(service.epoch),
@@ -288,6 +292,7 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
             is_in_touch: self.membership.is_in_touch(),
             has_seen_job,
             is_over: self.membership.is_over(),
+            out_of_reach: unreached.take(MAX_UNREACHED).map(|node| self.job().slot_of(node)).collect(),
         }
     }
 

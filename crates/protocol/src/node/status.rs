@@ -32,6 +32,8 @@ pub struct Status {
     pub has_seen_job: bool,
     /// Whether it knows that the job has ended.
     pub is_over: bool,
+    /// A few of the nodes that it has not reached directly for a failure timeout.
+    pub out_of_reach: Vec<crate::Slot>,
 }
 
 /// What a node has sent, before sealing and the network's own headers.

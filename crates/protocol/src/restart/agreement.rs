@@ -269,7 +269,7 @@ impl Agreement {
         self.lapses.note_beat(beat.from, self.gap(beat.from, now), now);
     }
 
-    /// Notes that a connection to a member has broken.
+    /// Notes that a connection to a member has broken, or that this machine's nodes cannot reach its own.
     pub fn note_broken(&mut self, member: Peer, now: Duration) {
         if self.places.contains_key(&member) {
             self.audience.doubt(member, now);

@@ -1,0 +1,1 @@
+../../../programs/relay_race.c
