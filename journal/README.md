@@ -432,3 +432,28 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Where the main job's time goes](2700-where-the-time-goes.md)
 - [One queue of tests](2701-one-queue-of-tests.md)
 - [A crowded machine](2702-a-crowded-machine.md)
+- [Debts and bindings: POSIX's answer at the cost of one lock's bytes](2710-debts-and-bindings.md)
+- [Windows: using some bytes of a page that stays absent](2730-windows.md)
+- [Binding a page of an array at one stroke](2731-arrays-of-records.md)
+- [A busy node's cores, and a thread for its sends](2732-a-busy-nodes-cores.md)
+- [Chunks and fresh memory take no lock](2750-the-runtimes-own-locks.md)
+- [Counting round trips without a clock](2751-counting-round-trips.md)
+- [A slow machine, uneven work, and machines with unequal cores](2752-slow-machines-and-unequal-cores.md)
+- [Guests of a generator](2753-guests-of-a-generator.md)
+- [The limits of `migrate` and `gradient`](2754-the-limits-of-migrate-and-gradient.md)
+- [Posted updates](2770-posted-updates.md)
+- [A private mapping follows its file until the first store](2790-private-mappings-follow-their-files.md)
+- [Starting and ending without turns](2791-starting-and-ending-without-turns.md)
+- [The first use of an allocation](2792-first-use-of-an-allocation.md)
+- [Five monitors and a tree, and still a vote for every member](2810-monitors-and-a-tree.md)
+- [Nodes start, and enter epochs, without a packet for each pair](2811-no-packet-for-each-pair.md)
+- [Four things that children still did unseen](2830-what-children-left-unseen.md)
+- [Copysets across racks](2831-copysets-across-racks.md)
+- [Machines leave and join by a planned incarnation](2832-drain-and-add.md)
+- [When every copy is lost](2833-when-every-copy-is-lost.md)
+- [Many logins, and a machine that is too small](2834-logins-and-small-machines.md)
+- [What a child has closed, and what it was cut short in](2850-what-a-child-has-closed.md)
+- [Four things that going back did not know](2851-four-things-that-going-back-did-not-know.md)
+- [A renamed log, a touched input, and a compiler's scratch file](2852-a-renamed-log-and-a-touched-input.md)
+- [Where the main job's time goes, with bindings and posted updates](2870-where-the-time-goes-after-bindings.md)
+- [What bindings, posted updates and first use gain together](2871-what-the-round-gains-on-one-machine.md)
