@@ -36,6 +36,12 @@ struct Starving {
     is_named: bool,
 }
 
+impl Starving {
+    fn percent(&self) -> u8 {
+        (self.percents.0 / self.percents.1) as u8
+    }
+}
+
 /// What the initiator knows of them.
 #[derive(Default)]
 pub(super) struct Stragglers {
@@ -69,14 +75,23 @@ impl Stragglers {
         let is_better =
             |(peer, kernel)| !self.starving.contains_key(peer) && Some(kernel) != self.kernels.get(&from);
         let stands_out = 3 * count <= self.kernels.len() && self.kernels.iter().any(is_better);
+        // Without it the job would go at the next slowest's pace, or at half that if that one took some of its threads.
+        let next =
+            self.starving.iter().filter(|it| *it.0 != from).map(|it| it.1.percent()).min().unwrap_or(100);
         planted::bug!(AnyStarvedMachineBlamed => let stands_out = true);
+        planted::bug!(AnyStarvedMachineBlamed => let next = 100);
         let run = self.starving.entry(from).or_insert(new);
         (run.last, run.percents) = (now, (run.percents.0 + u32::from(percent), run.percents.1 + 1));
-        let (span, percent) = (now - run.since, (run.percents.0 / run.percents.1) as u8);
+        let (span, percent) = (now - run.since, run.percent());
         let leaves_most = 2 * self.kernels.len().saturating_sub(count) > machines.into();
-        let is_drained = percent < HOPELESS && leaves_most && span >= DRAINING.max(pause * PAUSES_TO_WAIT);
-        let is_news =
-            stands_out && span >= NAMING && (!std::mem::replace(&mut run.is_named, true) || is_drained);
+        let is_drained = percent < HOPELESS
+            && percent < next / 2
+            && leaves_most
+            && span >= DRAINING.max(pause * PAUSES_TO_WAIT);
+        let is_news = stands_out
+            && percent <= next
+            && span >= NAMING
+            && (!std::mem::replace(&mut run.is_named, true) || is_drained);
         is_news.then_some(Verdict { machine: from, percent, is_drained })
     }
 }
@@ -102,6 +117,22 @@ mod tests {
     fn a_starved_machine_is_named_and_then_drained_if_that_pays() {
         assert_eq!(verdicts(6, 1, 5, 0..0), [(8, false), (16, true)]);
         assert_eq!(verdicts(6, 1, 50, 0..0), [(8, false)]);
+    }
+
+    #[test]
+    fn none_is_drained_while_another_is_about_as_slow() {
+        let peer = |machine| Peer { machine, ..Peer::default() };
+        for (next, is_drained) in [(25, false), (50, true)] {
+            let kernels = (0..64).map(|it| (peer(it), it.into())).collect();
+            let (mut all, mut found) = (Stragglers { kernels, ..Stragglers::default() }, Vec::new());
+            for now in (0..30).map(|look| PACE_GAP * look) {
+                for (machine, percent) in [(1, next), (2, 15), (3, 55)] {
+                    found.extend(all.handle_complaint(peer(machine), percent, 64, Duration::ZERO, now));
+                }
+            }
+            assert_eq!(found.last(), Some(&Verdict { machine: peer(2), percent: 15, is_drained }));
+            assert!(found.iter().all(|it| it.machine == peer(2)));
+        }
     }
 
     #[test]
