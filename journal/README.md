@@ -455,5 +455,6 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [What a child has closed, and what it was cut short in](2850-what-a-child-has-closed.md)
 - [Four things that going back did not know](2851-four-things-that-going-back-did-not-know.md)
 - [A renamed log, a touched input, and a compiler's scratch file](2852-a-renamed-log-and-a-touched-input.md)
+- [Checking bindings, posted updates and drains from outside](2860-checking-bindings-posted-updates-and-drains.md)
 - [Where the main job's time goes, with bindings and posted updates](2870-where-the-time-goes-after-bindings.md)
-- [What bindings, posted updates and first use gain together](2871-what-the-round-gains-on-one-machine.md)
+- [What bindings, posted updates and first use gain together](2871-the-gains-on-one-machine.md)
