@@ -246,6 +246,8 @@ touch "logins/$1"
 sleep "$3"
 rm "logins/$1"
 exec 3<> "/dev/tcp/127.0.0.1/$2"
+# Either side may hang up first, and what this script would say of that is not the job's.
+exec 2> /dev/null
 cat <&3 &
 cat >&3
 kill $!
