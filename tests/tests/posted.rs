@@ -59,7 +59,9 @@ fn so_it_does_in_cpp_and_fortran() {
 
 #[test]
 fn a_program_that_tests_for_exceptions_finds_them() {
-    compare("posted_overflow.c", "-O2 -lm", &[""]);
+    for flags in ["-O2 -lm", "-O0 -DINTRINSIC", "-O2 -flto -DINTRINSIC", "-O2 -DASSEMBLY"] {
+        compare("posted_overflow.c", flags, &[""]);
+    }
 }
 
 #[track_caller]
@@ -101,11 +103,11 @@ fn an_image_is_stacked_in_slices_and_in_shadows() {
     are_right("-O3 -ffast-math", &MODES[..1], &["image"]);
 }
 
-/// Each of its 16 million atomics would otherwise be made under a lock, 256 to a section.
+/// Each of its 16 million atomics would otherwise be made under a lock, 256 to a section. It reads MXCSR, but only to flush denormals.
 #[test]
 fn a_stack_by_atomics_takes_few_sections() {
     let sandbox = Sandbox::new();
-    let program = compile(&sandbox, "posted_stories.c", "");
+    let program = compile(&sandbox, "posted_stories.c", "-DFLUSHES");
     assert_eq!(output(&sandbox, Some("--run-ahead --report report.json"), &program, "image"), "right\n");
     let report: serde_json::Value =
         serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();

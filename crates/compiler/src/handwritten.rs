@@ -26,7 +26,8 @@ fn assemble_with_note(assembler: &Step) -> anyhow::Result<()> {
     if !notes::is_in(&assembly) {
         // After the preprocessor, the first line names the real source.
         let named = regex!(r#"^# \d+ "(.*)""#).captures(&assembly).map(|line| text::file_name(&line[1]));
-        let note = notes::for_object(&named.unwrap_or(text::file_name(source)), obstacle(&assembly));
+        let name = named.unwrap_or(text::file_name(source));
+        let note = notes::for_object(&name, obstacle(&assembly), reads_exceptions(&assembly));
         assembly = format!("{note}# 1 {source:?}\n{assembly}");
     } else if source != text::STANDARD_STREAM {
         return assembler.run();
@@ -60,6 +61,11 @@ pub fn obstacle(assembly: &str) -> Option<String> {
         (!harmless)
             .then(|| format!("has assembly that may load or store shared memory (`{}`)", words.join(" ")))
     })
+}
+
+/// Whether it has an instruction that gives the exception flags of MXCSR. What becomes of those is not followed here.
+pub fn reads_exceptions(assembly: &str) -> bool {
+    regex!(r"(?i)\b(v?stmxcsr|f?xsave\w*)\b").is_match(assembly)
 }
 
 fn is_harmless_directive(name: &str, operands: &str, in_data: bool) -> bool {

@@ -30,7 +30,7 @@ pub fn is_in(assembly: &str) -> bool {
 }
 
 /// The note of an object that is made from `source`. An `obstacle` leaves it unknown, and the user is told.
-pub fn for_object(source: &str, obstacle: Option<String>) -> String {
+pub fn for_object(source: &str, obstacle: Option<String>, tests_exceptions: bool) -> String {
     let part = obstacle.map(|reason| Unmarked { input: source.into(), reason });
     if let Some(Unmarked { input, reason }) = &part {
         eprintln!(
@@ -38,7 +38,8 @@ pub fn for_object(source: &str, obstacle: Option<String>) -> String {
              or run with `--trust {input}` if it hands nothing between threads that way"
         );
     }
-    assembly(note::OBJECT, &note::encode(part.as_slice())) + &blank_tally()
+    let tests = if tests_exceptions { assembly(note::TESTS_EXCEPTIONS, &[]) } else { String::new() };
+    assembly(note::OBJECT, &note::encode(part.as_slice())) + &tests + &blank_tally()
 }
 
 /// What goes with each of those, to be [filled in](crate::tally::fill_in).

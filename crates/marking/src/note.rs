@@ -23,6 +23,9 @@ pub const TALLY: u32 = 3;
 /// The type of an empty note in an object whose code GCC will make during the link. It has `volatile` accesses that are to become calls.
 pub const ATOMIC_VOLATILE: u32 = 4;
 
+/// The type of an empty note in an object that may look at the exception flags of MXCSR.
+pub const TESTS_EXCEPTIONS: u32 = 5;
+
 /// A part of a file that may synchronise by plain loads and stores.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unmarked {
@@ -58,10 +61,15 @@ pub fn verdict<'a>(file: impl ReadRef<'a>) -> Option<Vec<Unmarked>> {
 
 /// The same for a loaded file, given the bytes and the `p_align` of each of its `PT_NOTE` segments.
 pub fn verdict_in_segments<'a>(segments: impl IntoIterator<Item = (&'a [u8], u64)>) -> Option<Vec<Unmarked>> {
-    joined(listed(
-        segments.into_iter().map(|(bytes, align)| NoteIterator::new(LittleEndian, align, bytes)),
-        VERDICT,
-    )?)
+    joined(in_segments(segments, VERDICT)?)
+}
+
+/// The descriptors of the notes of one type in such segments.
+pub fn in_segments<'a>(
+    segments: impl IntoIterator<Item = (&'a [u8], u64)>,
+    kind: u32,
+) -> Option<Vec<&'a [u8]>> {
+    listed(segments.into_iter().map(|(bytes, align)| NoteIterator::new(LittleEndian, align, bytes)), kind)
 }
 
 /// What each of the [`OBJECT`] notes of a file lists. `None` if it is damaged.

@@ -204,3 +204,12 @@ int main(int count, char **arguments) {
     STORY(own_words); STORY(awaited); STORY(freed); STORY(mixed_sections); STORY(outsider); STORY(nested); STORY(handlers);
     STORY(handlers_in_sections); STORY(image); STORY(image_until_told);
 }
+
+#ifdef FLUSHES
+#include <pmmintrin.h>
+
+__attribute__((constructor)) static void flush_denormals(void) {
+    _MM_SET_DENORMALS_ZERO_MODE(_MM_DENORMALS_ZERO_ON);
+    _MM_SET_FLUSH_ZERO_MODE(_MM_FLUSH_ZERO_ON);
+}
+#endif

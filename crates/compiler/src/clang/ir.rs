@@ -48,7 +48,8 @@ pub fn mark(module: &str, atomic_volatile: bool) -> String {
     }
 
     let source = lines.iter().find_map(|line| line.strip_prefix("source_filename = ")).map(unquoted);
-    for line in notes::for_object(&text::file_name(source.unwrap_or_default()), obstacle).lines() {
+    let name = text::file_name(source.unwrap_or_default());
+    for line in notes::for_object(&name, obstacle, handwritten::reads_exceptions(module)).lines() {
         output += &format!("module asm \"{}\"\n", line.replace('"', "\\22"));
     }
     output + &calls.finish() + &format!("@{} = weak hidden constant i8 0\n", notes::BITCODE_SYMBOL)

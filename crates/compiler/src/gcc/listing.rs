@@ -5,10 +5,10 @@
 //! vector register, which slows down the other loops of the same function.
 
 use super::access::Scope;
-use super::dumps;
 use super::escapes::Escapes;
 use super::posting::Copies;
 use super::sites::{self, Sites};
+use super::{dumps, exceptions};
 use crate::{handwritten, notes, text};
 
 /// The assembly of a marked object, given the `listing` that `-dP` made, and the `dump` of its optimised functions, with their lines.
@@ -32,6 +32,7 @@ pub fn mark(
         source: None,
         sites: Sites::default(),
         obstacle: obstacle.map(|reason| (None, reason)),
+        tests_exceptions: exceptions::are_tested(dump),
         output: String::with_capacity(listing.len() / 2),
     };
     let (mut parts, mut rest) = (Vec::new(), listing);
@@ -58,7 +59,8 @@ pub fn mark(
     }
     let (source, obstacle) = marker.obstacle.unzip();
     let source = text::file_name(source.flatten().or(marker.source).unwrap_or_default());
-    marker.output + &marker.sites.definitions(listing) + &notes::for_object(&source, obstacle)
+    let notes = notes::for_object(&source, obstacle, marker.tests_exceptions);
+    marker.output + &marker.sites.definitions(listing) + &notes
 }
 
 /// The length of what `text` begins with: a run of inline assembly, an instruction with its RTL, or any other line.
@@ -83,6 +85,7 @@ struct Marker<'a> {
     sites: Sites,
     /// The first reason why the object is not marked, after the file to blame if that is not `source`.
     obstacle: Option<(Option<&'a str>, String)>,
+    tests_exceptions: bool,
     output: String,
 }
 
@@ -104,6 +107,7 @@ impl<'a> Marker<'a> {
             let file = regex!(r#"(?m)^# \d+ "(.+)" 1$"#).captures(assembly).and_then(|line| line.get(1));
             self.leave_unknown(file.map(|file| file.as_str()), reason);
         }
+        self.tests_exceptions |= handwritten::reads_exceptions(assembly);
         self.output += assembly;
     }
 

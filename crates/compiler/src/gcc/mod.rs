@@ -3,6 +3,7 @@
 mod access;
 mod dumps;
 mod escapes;
+mod exceptions;
 mod fortran;
 mod listing;
 mod parts;

@@ -15,6 +15,7 @@ use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, MAIN, Solo, me};
 use crate::base::{image, layout, single_thread};
 use crate::{heap, synchronisation};
 use lockclock::runtime::{self, Deadline, withheld};
+use lockclock_marking::note;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::Limits;
 use lockclock_protocol::call::{Access, Call};
@@ -135,15 +136,21 @@ fn post_slowly(update: Update, stack: usize) -> bool {
 }
 
 /// Notes whether the executable tests for exceptions, or a library that posts. Others, such as NumPy, test only their own arithmetic.
+/// The wrapper leaves a note where code reads the flags by itself.
 pub fn note_libraries() {
-    const TESTS: [&CStr; 4] = [
+    const TESTS: [&CStr; 6] = [
+        c"fegetenv",
+        c"feholdexcept",
         c"fetestexcept",
         c"fegetexceptflag",
         c"__ieee_exceptions_MOD_ieee_get_flag",
         c"__ieee_exceptions_MOD_ieee_get_status",
     ];
     let is_such = |(index, file): (usize, &image::Object)| {
+        let has_note =
+            || note::in_segments(file.notes(), note::TESTS_EXCEPTIONS).is_some_and(|it| !it.is_empty());
         (index == 0 || file.imports(c"__lockclock_post")) && TESTS.iter().any(|name| file.imports(name))
+            || has_note()
     };
     TESTS_EXCEPTIONS.set(runtime::privately(|| image::objects().iter().enumerate().any(is_such)));
 }
