@@ -79,7 +79,9 @@ static void rest(void) {
         int line = socket(AF_UNIX, SOCK_STREAM, 0);
         CHECK(connect(line, (struct sockaddr *)&address, sizeof address) == 0 && recv(line, &address, 1, 0) == 0 && close(line) == 0);
     }
-    if (has("obliging_child")) CHECK(system("trap 'exit 0' TERM; " SLOW "; touch archive") == 0);
+    /* A shell tells of a foreground command's death, and that write would wait for a warden which the test holds back. */
+    if (has("obliging_child"))
+        CHECK(system("trap 'exit 0' TERM; until [ -e ../go ]; do (" SLOW ") & wait; done; touch archive") == 0);
     if (has("obliging_orphan")) CHECK(system("(trap 'exit 0' TERM; " SLOW ") &") == 0);
     if (has("orphan")) CHECK(system("(" SLOW ") &") == 0);
     if (has("tidy_child") || has("tidy_grandchild")) {

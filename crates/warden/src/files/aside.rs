@@ -1,7 +1,7 @@
 //! What children have made since the checkpoint. It must be out of the way before they run again.
 //!
 //! Why it is safe. Only what a child was [seen to make](super::children) is moved, to a folder in the working directory. Nothing shows
-//! that no other program has written to it while that child had it open. So it is removed from there only if its bytes are elsewhere too, or the
+//! that no other program has written to it while a call of that child's did. So it is removed from there only if its bytes are elsewhere too, or the
 //! job has itself removed its name.
 
 use super::aliases::Aliases;

@@ -19,7 +19,7 @@ struct Work {
 }
 
 /// What is under a name now. A folder's length and time change with what others put there.
-pub(super) fn trace_of(path: &Path) -> Trace {
+pub fn trace_of(path: &Path) -> Trace {
     match path.symlink_metadata() {
         Err(_) => Trace::Nothing,
         Ok(it) if it.is_dir() => Trace::Directory,

@@ -51,6 +51,7 @@ pub mod written;
 
 pub use aside::Aside;
 pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};
+pub use children::trace_of;
 pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::{check_inputs, to_be_remade};
 pub use links::check_links;

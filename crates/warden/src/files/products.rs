@@ -1,7 +1,7 @@
 //! The names that were free at the checkpoint, and under which children have put something since. A job that has gone back would take
 //! that for finished work, so it is [set aside](super::aside) once all the job's own changes have been undone.
 //!
-//! Why it is safe. Nothing is removed. The job stops if another program has written to a file since its child closed that. A thing stays
+//! Why it is safe. Nothing is removed. The job stops if another program has written to a file since its child's last write. A thing stays
 //! where it is if another has changed it otherwise, has it locked or is writing to it. The log is read from the checkpoint on, so an attempt that is cut short is completed by the next.
 
 use super::aliases::Aliases;

@@ -125,8 +125,23 @@ pub fn maps(pid: u32, path: &Path) -> bool {
 
 /// The flags with which a process has a file open.
 pub fn flags_of(pid: u32, file: RawFd) -> Option<i32> {
+    offset_and_flags(pid, file).map(|it| it.1)
+}
+
+pub fn offset_and_flags(pid: u32, file: RawFd) -> Option<(u64, i32)> {
     let about = fs::read_to_string(format!("/proc/{pid}/fdinfo/{file}")).ok()?;
-    i32::from_str_radix(about.lines().find_map(|it| it.strip_prefix("flags:"))?.trim(), 8).ok()
+    let field = |name| about.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
+    Some((field("pos:")?.parse().ok()?, i32::from_str_radix(field("flags:")?, 8).ok()?))
+}
+
+/// The number of the call in which a thread sleeps, or -1 if it sleeps in none. And the ticks that it has spent outside the kernel.
+pub fn whereabouts(thread: u32) -> (Option<i64>, Option<u64>) {
+    const TICKS_AFTER_NAME: usize = 11;
+    let read = |name| fs::read(format!("/proc/{thread}/task/{thread}/{name}")).unwrap_or_default();
+    let (call, status) = (read("syscall"), read("stat"));
+    let (call, status) = (String::from_utf8_lossy(&call), String::from_utf8_lossy(&status));
+    let ticks = status.rsplit(')').next().and_then(|it| it.split_whitespace().nth(TICKS_AFTER_NAME));
+    (call.split(' ').next().and_then(|it| it.parse().ok()), ticks.and_then(|it| it.parse().ok()))
 }
 
 /// The device and the inode of what a process has open under this number.

@@ -52,7 +52,10 @@ const BLINDING: [i64; 7] = [
 /// The calls that tell what a child does to files, if the job's command was `given` these descriptors.
 pub fn rules_for_files(given: &[RawFd]) -> impl Iterator<Item = Rule> {
     let others = BLINDING.into_iter().chain(CLOSINGS.map(|it| it.0)).map(Rule::Always);
-    rules_for(|it| it != Use::Looks).chain(others).chain(rules_for_descriptors(given))
+    rules_for(|it| it != Use::Looks)
+        .chain(others)
+        .chain(super::writes::rules())
+        .chain(rules_for_descriptors(given))
 }
 
 /// The calls that use one of these.

@@ -10,6 +10,7 @@ mod former_id;
 mod given;
 mod openings;
 mod renumbering;
+mod writes;
 
 use super::files::{Recorder, TRUST_VARIABLE, inodes, products, resolve, sight};
 use super::logging::{hasten_readings, record};
@@ -42,6 +43,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
+use writes::Write;
 
 const UNSEEN: &str = "ran a child that could not be watched";
 
@@ -196,11 +198,14 @@ impl Watcher<'_> {
         let mut is_settled = true;
         loop {
             match family.listener.wait((!is_settled).then_some(Recorder::SETTLING_TIME)) {
-                News::End => return,
+                News::End => {
+                    let (Ok(()) | Err(Over)) = self.note_left(None, None);
+                    return;
+                }
                 // It has paused, so the log gets its last readings. None are needed once the incarnation is over.
                 News::Nothing => {
                     let (Ok(_) | Err(Over)) =
-                        self.note_closings(None).and_then(|()| record(self.term, Recorder::flush_readings));
+                        self.note_left(None, None).and_then(|()| record(self.term, Recorder::flush_readings));
                     is_settled = self.openings.borrow().is_empty();
                 }
                 News::Call => {
@@ -224,7 +229,9 @@ impl Watcher<'_> {
         if stand_in::is_locked_by(call) {
             return Err(self.term.stop(stand_in::REFUSAL.into()));
         }
-        self.note_closings(Some(call))?;
+        let write = Write::by(call, |path| self.recorder().is_at_stake(path));
+        self.note_left(Some(call), write.as_ref())?;
+        write.iter().try_for_each(|write| self.note_write(call, write))?;
         let names = match calls::names(call) {
             Ok(names) if !calls::is_blinding(call) => names,
             // A `stat` of a descriptor needs no path.
@@ -259,27 +266,67 @@ impl Watcher<'_> {
             offsets::before_childs_use(self.term, &self.parted, self.parent, call.thread, file)?;
         }
         if reruns_children(self.term) {
-            calls::descriptors(call).try_for_each(|number| self.note_use(call.thread, number))?;
-            self.note_names(call.thread, &names)?;
+            // Every write is reported, but one under another number follows a call that has been noted.
+            let is_new = |number: &RawFd| {
+                writes::descriptor(call).is_none() || self.given.iter().any(|it| it.number == *number)
+            };
+            calls::descriptors(call)
+                .filter(is_new)
+                .try_for_each(|number| self.note_use(call.thread, number))?;
+            self.note_names(call, &names)?;
         }
         Ok(self.renumbering.answer(call).map(Ok))
     }
 
-    /// Logs how the family has left the files that it has closed, or is about to by this `call`.
-    fn note_closings(&self, call: Option<&Call>) -> Result<(), Over> {
+    /// Logs how the family has left the files that rest, that it has closed, or that it is about to close by this `call`.
+    fn note_left(&self, call: Option<&Call>, write: Option<&Write>) -> Result<(), Over> {
         // A node adopts them.
         let orphans = || {
             let mut all = Vec::from_iter(self.node.into_iter().flat_map(openings::children));
             self.term.warden.with(|state| all.retain(|it| !state.run.nodes.workers.contains_key(it)));
             all
         };
-        let (thread, closing) = (call.map(|it| it.thread), call.and_then(calls::closed_by));
-        let closed = self.openings.borrow_mut().take_closed(thread, closing, orphans);
-        if closed.is_empty() {
+        let (closing, writing) = (call.and_then(calls::closed_by), write.map(|it| it.path.as_path()));
+        let all = self.openings.borrow_mut().take_left(call, closing, writing, orphans);
+        if all.is_empty() {
             return Ok(());
         }
-        closed.iter().for_each(|path| self.recorder().note_closing(self.child, path));
+        for left in all {
+            if left.is_disturbed {
+                self.note_disturbance(&left.path)?;
+            }
+            self.recorder().note_closing(self.child, &left.path, left.trace);
+        }
         hasten_readings(self.term, &self.recorder)
+    }
+
+    /// The log must have it, unless it follows another before the file has rested.
+    fn note_write(&self, call: &Call, write: &Write) -> Result<(), Over> {
+        let (path, is_logged) = (&write.path, self.openings.borrow().has(&write.path));
+        let is_disturbed = match is_logged {
+            true => self.openings.borrow().is_disturbed(path),
+            false => self.recorder().has_changed_since_closing(path),
+        };
+        if !is_logged {
+            let changes = vec![(ChildsDeed::Alters, path.clone())];
+            self.log(|recorder| {
+                recorder.prepare_childs_changes(self.child, call.thread, [].iter(), changes)
+            })?;
+        }
+        if is_disturbed {
+            self.note_disturbance(path)?;
+        }
+        self.openings.borrow_mut().note_write(call, write);
+        Ok(())
+    }
+
+    /// For a change that is not the family's, to a file that it has open. That would pass for its own from now on.
+    fn note_disturbance(&self, path: &Path) -> Result<(), Over> {
+        if self.recorder().is_crowded(path) {
+            return Ok(());
+        }
+        let what = format!("ran a child that had {} open while another process wrote to it", path.display());
+        self.note(self.parent, Change::Irreversible(what))
     }
 
     fn recorder(&self) -> MutexGuard<'_, Recorder> {
@@ -291,6 +338,9 @@ impl Watcher<'_> {
         let is_shared = |state: &mut State| {
             state.logic.heritage.iter().any(|it| products::has_others_change(&it.undo, path))
         };
+        if self.openings.borrow().is_disturbed(path) {
+            return self.note_disturbance(path);
+        }
         let has_changed = self.recorder().has_changed_since_closing(path);
         if has_changed && self.term.with(is_shared)? {
             let what = format!("ran a child that changed {} after another program had", path.display());
@@ -343,8 +393,8 @@ impl Watcher<'_> {
         self.term.wait(|state| state.logic.agreement.lease_left(self.term.now())).map(drop)
     }
 
-    fn note_names(&self, thread: u32, names: &[(Name, Use)]) -> Result<(), Over> {
-        let mut changes = Vec::new();
+    fn note_names(&self, call: &Call, names: &[(Name, Use)]) -> Result<(), Over> {
+        let (thread, mut changes) = (call.thread, Vec::new());
         for (name, how) in names {
             let flags = match *how {
                 Use::Looks => {
@@ -415,7 +465,7 @@ impl Watcher<'_> {
             recorder.prepare_childs_changes(self.child, thread, names.iter().map(|it| &it.0), changes)
         })?;
         for path in paths.into_iter().filter(|it| self.recorder().is_at_stake(it)) {
-            self.openings.borrow_mut().note_call(thread, path);
+            self.openings.borrow_mut().note_call(call, path);
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ pub(super) struct Work {
     products: BTreeMap<PathBuf, Option<Trace>>,
     /// The names whose bytes going back would set aside.
     at_stake: BTreeSet<PathBuf>,
+    /// Those that are unfinished, and that two children have been at work on since they last were not.
+    crowded: BTreeSet<PathBuf>,
     /// The files that running children have opened for writing, each with their process ids.
     drafters: BTreeMap<PathBuf, BTreeSet<u32>>,
     is_exposed: bool,
@@ -70,7 +72,9 @@ impl Recorder {
             if self.children.unfinished.get(&path).is_some_and(is_logged) || !self.count_reading() {
                 continue;
             }
-            self.children.unfinished.entry(path.clone()).or_default().insert((child, replaces));
+            let writers = self.children.unfinished.entry(path.clone()).or_default();
+            writers.insert((child, replaces));
+            self.children.crowded.extend(writers.iter().any(|it| it.0 != child).then(|| path.clone()));
             self.children.products.extend(replaces.then(|| (path.clone(), None)));
             if matches!(deed, ChildsDeed::Makes(_))
                 || replaces && path.ancestors().any(|it| self.known.contains_key(it))
@@ -103,13 +107,18 @@ impl Recorder {
         left.is_some_and(|it| it != trace_of(path))
     }
 
-    /// For a name that no process of a `child`'s family has open for writing any more.
-    pub fn note_closing(&mut self, child: u32, path: &Path) {
+    /// Whether a change that one child's family has not made may be another's of this machine.
+    pub fn is_crowded(&self, path: &Path) -> bool {
+        self.children.crowded.contains(path)
+    }
+
+    /// For a name that a `child`'s family has left so, and will not change without another record.
+    pub fn note_closing(&mut self, child: u32, path: &Path, trace: Trace) {
         let Some(writers) = self.children.unfinished.get_mut(path) else { return };
         writers.retain(|it| it.0 != child);
         if writers.is_empty() {
             self.children.unfinished.remove(path);
-            let trace = trace_of(path);
+            let trace = if self.children.crowded.remove(path) { trace_of(path) } else { trace };
             self.children.products.entry(path.into()).and_modify(|it| *it = Some(trace));
             self.send_soon(Record::Childs(path.into(), ChildsDeed::Leaves(trace)));
         }
@@ -160,7 +169,7 @@ impl Recorder {
         let is_its = |all: &BTreeSet<(u32, bool)>| all.iter().any(|it| it.0 == child);
         let own =
             Vec::from_iter(self.children.unfinished.iter().filter(|it| is_its(it.1)).map(|it| it.0.clone()));
-        own.iter().for_each(|path| self.note_closing(child, path));
+        own.iter().for_each(|path| self.note_closing(child, path, trace_of(path)));
         let drafted = self.children.drafters.extract_if(.., |_, all| all.remove(&child) && all.is_empty());
         self.records.extend(drafted.map(|(path, _)| Record::Drafted(path.into())));
         if let Some(path) = self.drafts.passed_over_by(child) {
