@@ -127,20 +127,25 @@ impl Sandbox {
     ///
     /// The program is marked, unless [`builds_are_plain`] and it is not written for lockclock.
     pub fn compile(&self, source: &str, flags: &[&str]) -> PathBuf {
-        self.build(source, flags, !builds_are_plain() || flags.contains(&"-llockclock"))
+        self.build(source, flags, !builds_are_plain() || flags.contains(&"-llockclock"), &[])
     }
 
     /// Likewise, always with `lockclock cc`.
     pub fn compile_marked(&self, source: &str, flags: &[&str]) -> PathBuf {
-        self.build(source, flags, true)
+        self.build(source, flags, true, &[])
+    }
+
+    /// Likewise, with `lockclock cc` round clang.
+    pub fn compile_by_clang(&self, source: &str, flags: &[&str]) -> PathBuf {
+        self.build(source, flags, true, &[("LOCKCLOCK_CC", "clang"), ("LOCKCLOCK_CXX", "clang++")])
     }
 
     /// Likewise, always with the plain compiler.
     pub fn compile_plain(&self, source: &str, flags: &[&str]) -> PathBuf {
-        self.build(source, flags, false)
+        self.build(source, flags, false, &[])
     }
 
-    fn build(&self, source: &str, flags: &[&str], marked: bool) -> PathBuf {
+    fn build(&self, source: &str, flags: &[&str], marked: bool, compilers: &[(&str, &str)]) -> PathBuf {
         let source = repository().join(source);
         let program = self.0.path().join(source.file_stem().unwrap());
         let (wrapper, plain) = match source.extension().and_then(OsStr::to_str) {
@@ -150,7 +155,7 @@ impl Sandbox {
         };
         let mut command = Command::new(if marked { self.path("lockclock") } else { plain.into() });
         if marked {
-            command.arg(wrapper).env("XDG_CACHE_HOME", built());
+            command.arg(wrapper).env("XDG_CACHE_HOME", built()).envs(compilers.iter().copied());
             command.args(has_plain_volatile(&source).then_some("-fno-atomic-volatile"));
         }
         let flags = flags.iter().filter(|&&flag| marked || flag != "-fatomic-volatile");

@@ -232,6 +232,12 @@ fn threadprivate_data_is_kept_and_copied() {
     Program::new("threadprivate.c").is_right();
 }
 
+/// Natively libgomp 12 has no pinned memory.
+#[test]
+fn an_allocators_blocks_pass_between_threads_and_its_pool_is_the_jobs() {
+    assert_eq!(Program::new("allocators.c").run("", "").success(), "2\n2\n");
+}
+
 #[test]
 fn tasks_run_at_once() {
     Program::new("tasks.c").is_right();
@@ -319,7 +325,6 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     program.is_stopped("", "detach", "`detach`");
     program.is_stopped("--on-failure continue", "return", "without --on-failure continue");
     Program::new("foreign.c").is_stopped("", "", "`target`");
-    Program::with_flags("tests/programs/openmp/foreign.c", &["-DLLVM"]).is_stopped("", "", "only GCC's");
     Program::with_flags("tests/programs/openmp/tasks.c", &["-l:libgomp.a"]).is_stopped("", "", "own copy");
 }
 

@@ -17,16 +17,12 @@ use std::path::Path;
 const SET_ID: u32 = 0o6000;
 /// The OpenMP that is not served: how its entry points begin, and why.
 const FOREIGN_OPENMP: [(&str, &str); 3] = [
-    (
-        "GOMP_target",
-        "has OpenMP `target` constructs, but a device cannot use shared memory; build it without them",
-    ),
-    (
-        "__kmpc_",
-        "uses LLVM's or Intel's OpenMP runtime, but only GCC's is served; build it with gcc, g++ or gfortran",
-    ),
+    ("GOMP_target", HAS_TARGET),
+    ("__tgt_target", HAS_TARGET),
     ("GOMP_parallel_end", "has OpenMP that was compiled before GCC 4.9; build it with a newer one"),
 ];
+const HAS_TARGET: &str =
+    "has OpenMP `target` constructs, but a device cannot use shared memory; build it without them";
 /// How the symbols of the sanitizers begin that take over `malloc`, `mmap` and threads, as lockclock does, with the name of each.
 const SANITIZERS: [(&str, &str); 3] = [("__asan_", "address"), ("__tsan_", "thread"), ("__lsan_", "leak")];
 const C11_IMPORTS: [&str; 3] = ["thrd_create", "mtx_lock", "call_once"];
@@ -120,13 +116,15 @@ pub fn refuse_unknown_ranks(path: &Path, policy: &Policy) -> anyhow::Result<()> 
 
 fn objection_to_openmp(program: &Program, on_failure: OnFailure) -> Option<&'static str> {
     let uses = |start| imports(program).any(|import| import.starts_with(start));
-    let is_linked_in = program.symbols().any(|it| it.is_definition() && it.name() == Ok("GOMP_parallel"));
+    let is_linked_in = program
+        .symbols()
+        .any(|it| it.is_definition() && matches!(it.name(), Ok("GOMP_parallel" | "__kmpc_fork_call")));
     match FOREIGN_OPENMP.into_iter().find(|&(start, _)| uses(start)) {
         Some((_, reason)) => Some(reason),
-        None if is_linked_in => {
-            Some("has its own copy of libgomp, which cannot be replaced; link it with -fopenmp alone")
-        }
-        None if uses("GOMP_") && on_failure == OnFailure::Continue => Some(
+        None if is_linked_in => Some(
+            "has its own copy of OpenMP's runtime, which cannot be replaced; link it with -fopenmp alone",
+        ),
+        None if (uses("GOMP_") || uses("__kmpc_")) && on_failure == OnFailure::Continue => Some(
             "uses OpenMP, whose teams cannot go on without one of their threads; run it without --on-failure continue",
         ),
         None => None,

@@ -57,7 +57,7 @@ const ENTRIES: &[Entry] = &[
         reason: "each worker has its own globals of it, and on shared objects it uses locks and read-modify-writes",
     },
     Entry {
-        names: "libgomp libatomic",
+        names: "libgomp libomp libiomp5 libatomic",
         symbols: "GOMP_parallel __atomic_load",
         when: When::Dynamic,
         reason: "the runtime stands in for it",

@@ -11,7 +11,7 @@ use lockclock_protocol::call::{Call, Question};
 use std::collections::BTreeSet;
 
 /// The runtimes of C, C++ and Fortran, by how their names begin. Each system has its own builds, and they do the same.
-const SYSTEM_FILES: [&str; 14] = [
+const SYSTEM_FILES: [&str; 16] = [
     "ld-",
     "libc.",
     "libc-",
@@ -26,6 +26,8 @@ const SYSTEM_FILES: [&str; 14] = [
     "libstdc++",
     "libgfortran",
     "libgomp",
+    "libomp",
+    "libiomp5",
 ];
 
 /// The libraries that have been compared with the other ranks'.

@@ -150,7 +150,7 @@ fn stand_ins() -> StandIns {
         .chain(wrappers::for_locks())
         .chain(wrappers::for_timers())
         .filter(is_wanted)
-        .chain(overruled_by_libgomp(&objects[..own], &objects[own]))
+        .chain(overruled_by_openmp(&objects[..own], &objects[own]))
         .chain(for_atomics(&objects[own]))
         .collect()
 }
@@ -165,10 +165,14 @@ fn in_preferred_place((name, ours): (&'static CStr, usize)) -> (&'static CStr, S
     (name, StandIn { real: unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr(), ours })
 }
 
-/// OpenMP's locks, where the loader has preferred libgomp's. That works even where code cannot be changed.
-fn overruled_by_libgomp(earlier: &[image::Object], own: &image::Object) -> StandIns {
-    let libgomp = earlier.iter().find(|it| it.file_name().starts_with(b"libgomp.so"));
-    let code = libgomp.map_or(0..0, |it| it.span(libc::PF_X));
+/// OpenMP's locks, where the loader has preferred its runtime's. That works even where code cannot be changed.
+fn overruled_by_openmp(earlier: &[image::Object], own: &image::Object) -> StandIns {
+    let is_openmps = |it: &&image::Object| {
+        ["libgomp.so", "libomp.so", "libiomp5.so"]
+            .iter()
+            .any(|name| it.file_name().starts_with(name.as_bytes()))
+    };
+    let code = earlier.iter().find(is_openmps).map_or(0..0, |it| it.span(libc::PF_X));
     let locks = own.functions().filter(|(name, _)| is_openmps_lock(name.to_bytes()));
     locks.map(in_preferred_place).filter(|(_, it)| code.contains(&it.real)).collect()
 }

@@ -98,9 +98,9 @@ fn the_named_compiler_may_have_arguments_or_be_the_wrapper_itself() {
 }
 
 #[test]
-fn clangs_openmp_is_refused() {
+fn clangs_openmp_for_libgomp_is_refused() {
     if installed(&["clang"]) {
-        let said = Project::new(Family::Clang).shell("lockclock cc -fopenmp -c main.c").failure();
-        assert!(said.contains("only GCC's OpenMP is served"), "{said}");
+        let said = Project::new(Family::Clang).shell("lockclock cc -fopenmp=libgomp -c main.c").failure();
+        assert!(said.contains("one thread would run"), "{said}");
     }
 }

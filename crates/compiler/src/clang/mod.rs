@@ -43,6 +43,10 @@ pub fn drive(
         let step = Step::from_line(line).context("cannot read the steps that clang plans")?;
         let name = text::file_name(&step.program);
         if step.has("-cc1") {
+            ensure!(
+                step.has("-fopenmp") || !asks_for_libgomp(call),
+                "with -fopenmp=libgomp clang ignores all OpenMP directives, so one thread would run; give plain -fopenmp"
+            );
             compile(&step, scratch.path(), atomic_volatile)?;
         } else if step.has("-cc1as") || regex!(r"(^|-)as$").is_match(&name) {
             handwritten::assemble(&step)?;
@@ -55,11 +59,12 @@ pub fn drive(
     Ok(())
 }
 
+fn asks_for_libgomp(call: &Step) -> bool {
+    let mut options = call.arguments.iter().filter_map(|it| it.to_str());
+    options.rfind(|it| regex!("^-f(no-)?openmp(=|$)").is_match(it)) == Some("-fopenmp=libgomp")
+}
+
 fn compile(step: &Step, scratch: &Path, atomic_volatile: bool) -> anyhow::Result<()> {
-    ensure!(
-        !step.has("-fopenmp"),
-        "only GCC's OpenMP is served, and not clang's; build with gcc, g++ or gfortran, or without -fopenmp"
-    );
     let mut front = step.with(["-idirafter".into(), header::folder(scratch)?]);
     if !EMITTERS.iter().any(|option| step.has(option)) {
         return front.run();

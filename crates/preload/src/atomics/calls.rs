@@ -147,7 +147,7 @@ with_site!("atomic_flag_clear_explicit", "rdx", |flag: usize, order: Order; site
 
 #[unsafe(naked)]
 #[unsafe(no_mangle)]
-unsafe extern "C" fn atomic_thread_fence(order: Order) {
+pub unsafe extern "C" fn atomic_thread_fence(order: Order) {
     extern "C" fn fence(caller: &Caller, order: Order) {
         operations::fence(order, caller);
     }

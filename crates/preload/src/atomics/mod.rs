@@ -17,6 +17,7 @@ mod execute;
 pub mod foresight;
 pub mod futex;
 pub mod kept;
+mod kmp;
 mod libraries;
 mod operations;
 pub mod posted;
@@ -33,6 +34,7 @@ mod ticks;
 pub mod unblocking;
 mod word;
 
+pub use calls::atomic_thread_fence;
 pub use sites::{Found, is_libatomics};
 
 use crate::base::context::{in_program, is_child, me};

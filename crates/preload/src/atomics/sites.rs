@@ -25,8 +25,8 @@ const LONGEST_INSTRUCTION: usize = 15;
 
 /// Files whose atomics are left alone, by the stems of their names. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our interposers.
-const LOCAL_FILES: [&str; 7] =
-    ["libc", "ld", "libpthread", "libgcc_s", "libgfortran", "libgomp", "linux-vdso"];
+const LOCAL_FILES: [&str; 9] =
+    ["libc", "ld", "libpthread", "libgcc_s", "libgfortran", "libgomp", "libomp", "libiomp5", "linux-vdso"];
 
 /// What `main` found in a file that every worker loads, so that threads need not decode it again.
 #[derive(Clone, Serialize, Deserialize)]

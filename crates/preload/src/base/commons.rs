@@ -84,6 +84,9 @@ pub enum Place {
     Stacks,
     DepositedSettings,
     Posted,
+    Threadprivate,
+    /// Only a lock.
+    Allocators,
 }
 
 impl Place {

@@ -169,7 +169,7 @@ extern "C" fn allocate_zeroed(count: usize, size: usize, caller: usize) -> Block
     Heap::for_caller(caller).allocate(count.saturating_mul(size), ALIGNMENT, true, caller)
 }
 
-extern "C" fn allocate_aligned(alignment: usize, size: usize, caller: usize) -> Block {
+pub extern "C" fn allocate_aligned(alignment: usize, size: usize, caller: usize) -> Block {
     let alignment = alignment.max(ALIGNMENT).checked_next_power_of_two();
     alignment
         .map_or_else(exhausted, |alignment| Heap::for_caller(caller).allocate(size, alignment, false, caller))

@@ -60,7 +60,8 @@ pub fn bind_aliases(file: &Object) {
 /// Binds a file's calls of OpenMP's constructs now, to what the loader would find. A lazy call stores to the page of the first globals. If the
 /// thread has posted an update of one, as of a counter at the end of its first chunk, that store settles it, and so publishes everything.
 pub fn bind_openmp(file: &Object) {
-    let is_construct = |name: &CStr| name.to_bytes().starts_with(b"GOMP_");
+    let is_construct =
+        |name: &CStr| name.to_bytes().starts_with(b"GOMP_") || name.to_bytes().starts_with(b"__kmpc_");
     if file.names().any(|(name, kind)| kind == Definition::None && is_construct(name)) {
         let files = image::objects();
         let ours = |name: &CStr| {

@@ -15,6 +15,7 @@ mod compilers;
 mod first_values;
 mod fortrans_runtime;
 mod libffi;
+mod libomp;
 pub mod loader;
 mod openblas;
 pub mod renewal;
@@ -105,6 +106,7 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
     crate::trust::label(object);
     bypasses::bind_aliases(object);
     bypasses::bind_openmp(object);
+    libomp::bind_unserved(object);
     heap::wrappers::note_programs(object);
     compilers::set_aside(object);
     for globals in object.globals(is_shared_variable) {

@@ -1,32 +1,39 @@
-//! `omp_capture_affinity` and `omp_display_affinity`. libgomp knows nothing of teams here, so it is given a format in which their fields are
+//! `omp_capture_affinity` and `omp_display_affinity`. The program's own runtime knows nothing of teams here, so it is given a format in which their fields are
 //! filled in already.
 
-use super::exports::{exports, original};
+use super::exports::{self, exports};
 use super::queries::{
     omp_get_ancestor_thread_num, omp_get_level, omp_get_num_teams, omp_get_num_threads, omp_get_team_num,
     omp_get_thread_num,
 };
 use crate::base::commons::{Place, Record};
 use crate::heap;
-use libc::{c_char, c_int};
+use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Next;
 use std::ffi::{CStr, CString};
 use std::mem::transmute;
 
 type Text = *const c_char;
 
-static CAPTURE: Next = Next::new("omp_capture_affinity\0");
-static DISPLAY: Next = Next::new("omp_display_affinity\0");
-static GET_FORMAT: Next = Next::new("omp_get_affinity_format\0");
-static GET_FORTRANS_FORMAT: Next = Next::new("omp_get_affinity_format_\0");
-static SET_FORMAT: Next = Next::new("omp_set_affinity_format\0");
+/// A function of libgomp's, and the same of libomp's.
+type Either = [Next; 2];
+
+static CAPTURE: Either = [Next::new("omp_capture_affinity\0"), Next::new("ompc_capture_affinity\0")];
+static DISPLAY: Either = [Next::new("omp_display_affinity\0"), Next::new("ompc_display_affinity\0")];
+static GET_FORMAT: Either = [Next::new("omp_get_affinity_format\0"), Next::new("ompc_get_affinity_format\0")];
+static GET_FORTRANS_FORMAT: Either = [const { Next::new("omp_get_affinity_format_\0") }; 2];
+static SET_FORMAT: Either = [Next::new("omp_set_affinity_format\0"), Next::new("ompc_set_affinity_format\0")];
+
+fn original(function: &Either) -> *mut c_void {
+    exports::original(&function[usize::from(exports::is_llvms())])
+}
 
 /// The format that the program has last set, in the shared heap.
 // SAFETY: null means that it has set none.
 static FORMAT: Record<Text> = unsafe { Record::at(Place::AffinityFormat) };
 
-/// Gives this process's libgomp that format, and then calls one of its functions that get it.
-unsafe fn get_by(function: &Next, buffer: *mut u8, room: usize) -> usize {
+/// Gives this process's runtime that format, and then calls one of its functions that get it.
+unsafe fn get_by(function: &Either, buffer: *mut u8, room: usize) -> usize {
     // SAFETY: those are their types, a format is never freed, and the caller owes a buffer with that room.
     unsafe {
         if let Some(format) = Some(FORMAT.pointer().read()).filter(|it| !it.is_null()) {
@@ -37,7 +44,7 @@ unsafe fn get_by(function: &Next, buffer: *mut u8, room: usize) -> usize {
 }
 
 unsafe extern "C" fn get_format(buffer: *mut u8, room: usize) -> usize {
-    // SAFETY: our caller has promised what libgomp's function asks.
+    // SAFETY: our caller has promised what the runtime's function asks.
     unsafe { get_by(&GET_FORMAT, buffer, room) }
 }
 
@@ -93,7 +100,7 @@ fn fill_in(mut format: &[u8]) -> CString {
     CString::new(filled).unwrap_or_default()
 }
 
-/// The format that libgomp is to use for the one given. An empty one stands for the program's.
+/// The format that the runtime is to use for the one given. An empty one stands for the program's.
 fn prepare(given: &[u8]) -> CString {
     if !given.is_empty() {
         return fill_in(given);
@@ -114,7 +121,7 @@ unsafe fn bytes<'a>(text: Text) -> &'a [u8] {
 }
 
 unsafe extern "C" fn capture(buffer: *mut u8, room: usize, format: Text) -> usize {
-    // SAFETY: our caller has promised what libgomp's function asks.
+    // SAFETY: our caller has promised what the runtime's function asks.
     unsafe {
         let real =
             transmute::<*mut _, unsafe extern "C" fn(*mut u8, usize, Text) -> usize>(original(&CAPTURE));
@@ -159,12 +166,12 @@ unsafe fn from_fortran(text: *const u8, length: usize) -> CString {
 }
 
 exports! {
-    get_format: omp_get_affinity_format;
-    set_format: omp_set_affinity_format;
+    get_format: omp_get_affinity_format, ompc_get_affinity_format;
+    set_format: omp_set_affinity_format, ompc_set_affinity_format;
     get_format_for_fortran: omp_get_affinity_format_;
     set_format_for_fortran: omp_set_affinity_format_;
-    capture: omp_capture_affinity;
-    display: omp_display_affinity;
+    capture: omp_capture_affinity, ompc_capture_affinity;
+    display: omp_display_affinity, ompc_display_affinity;
     capture_for_fortran: omp_capture_affinity_;
     display_for_fortran: omp_display_affinity_;
 }

@@ -1,36 +1,270 @@
-//! OpenMP's allocators are libgomp's, which gets its memory from the shared heap. It keeps the default allocator for
-//! each thread, and so is told whenever the running task has another.
+//! OpenMP's allocators, on `malloc`. The runtimes' own keep pools in their globals, of which each thread has a copy.
+//!
+//! All kinds of memory are the shared heap, so only the traits for alignment, the pool's size and the fallback count.
 
-use super::exports::{exports, original};
+use super::exports::exports;
 use super::with_task;
-use lockclock::interpose::Next;
-use std::mem::transmute;
-use std::sync::OnceLock;
+use crate::base::commons::{self, Place};
+use crate::base::context::in_program;
+use crate::base::stop;
+use crate::heap::malloc::{allocate_aligned, release};
+use libc::{c_int, c_void};
+use std::ptr::null_mut;
 
-static SET_DEFAULT: Next = Next::new("omp_set_default_allocator\0");
-static GET_DEFAULT: Next = Next::new("omp_get_default_allocator\0");
-/// What libgomp had before it was told anything.
-static INITIAL: OnceLock<usize> = OnceLock::new();
+/// What `malloc` gives.
+const ALIGNMENT: usize = 16;
+/// The predefined allocators have numbers below this.
+const FIRST_ADDRESS: usize = 4096;
 
-pub fn make_default(allocator: Option<usize>) {
-    if allocator.is_some() || INITIAL.get().is_some() {
-        // SAFETY: each takes at most one word, and only the first's result is used.
-        let [get, set]: [extern "C" fn(usize) -> usize; 2] =
-            unsafe { transmute([&GET_DEFAULT, &SET_DEFAULT].map(original)) };
-        set(allocator.unwrap_or(*INITIAL.get_or_init(|| get(0))));
+/// An `omp_alloctrait_t`.
+#[repr(C)]
+struct Trait {
+    key: c_int,
+    value: usize,
+}
+
+// Keys, and the fallbacks that are not the default memory.
+const ALIGNED_TO: c_int = 2;
+const POOL_SIZE: c_int = 4;
+const FALLBACK: c_int = 5;
+const FALLBACK_ALLOCATOR: c_int = 6;
+const TO_NULL: usize = 12;
+const TO_ABORT: usize = 13;
+const TO_ALLOCATOR: usize = 14;
+
+#[derive(Clone, Copy)]
+struct Allocator {
+    alignment: usize,
+    pool_bytes: Option<usize>,
+    /// Changed under the lock of [`Place::Allocators`].
+    used_bytes: usize,
+    fallback: usize,
+    fallback_allocator: Handle,
+}
+
+/// An `omp_allocator_handle_t`.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub struct Handle(*mut Allocator);
+
+/// What lies before each block.
+#[derive(Clone, Copy)]
+struct Header {
+    start: *mut c_void,
+    bytes: usize,
+    allocator: Handle,
+}
+
+/// What a block takes of a pool.
+fn cost(bytes: usize) -> isize {
+    (bytes + size_of::<Header>()) as isize
+}
+
+fn from_heap(alignment: usize, bytes: usize) -> *mut c_void {
+    allocate_aligned(alignment, bytes, (from_heap as *const ()).addr())
+}
+
+impl Handle {
+    pub const DEFAULT_MEMORY: Self = Self(std::ptr::without_provenance_mut(1));
+
+    fn traits(self) -> Option<Allocator> {
+        // SAFETY: the program has not destroyed it.
+        (self.0.addr() >= FIRST_ADDRESS).then(|| unsafe { self.0.read() })
+    }
+
+    /// Counts bytes that its pool gives or gets back, unless that has too few.
+    fn charge(self, bytes: isize) -> bool {
+        let Some(pool_bytes) = self.traits().and_then(|it| it.pool_bytes) else { return true };
+        commons::locked(Place::Allocators.lock().0.0 as usize, || {
+            // SAFETY: as above, and we hold the lock.
+            let used = unsafe { &mut (*self.0).used_bytes };
+            used.checked_add_signed(bytes).filter(|&sum| sum <= pool_bytes).map(|sum| *used = sum).is_some()
+        })
+    }
+
+    fn take(self, alignment: usize, bytes: usize) -> Option<*mut c_void> {
+        let offset = size_of::<Header>().next_multiple_of(alignment);
+        let start = from_heap(alignment, bytes.saturating_add(offset));
+        // SAFETY: the block is ours, and has room for its header.
+        unsafe {
+            if start.is_null() || !self.charge(cost(bytes)) {
+                release(start);
+                return None;
+            }
+            let block = start.byte_add(offset);
+            block.cast::<Header>().sub(1).write(Header { start, bytes, allocator: self });
+            Some(block)
+        }
     }
 }
 
-extern "C" fn set_default(allocator: usize) {
-    with_task(|task| task.settings.allocator = Some(allocator));
-    make_default(Some(allocator));
+extern "C" fn aligned(alignment: usize, bytes: usize, allocator: Handle) -> *mut c_void {
+    let allocator = if allocator.0.is_null() { default() } else { allocator };
+    let traits = allocator.traits();
+    let alignment = alignment.max(traits.map_or(0, |it| it.alignment)).max(ALIGNMENT);
+    if bytes == 0 {
+        return null_mut();
+    }
+    allocator.take(alignment, bytes).unwrap_or_else(|| match traits {
+        None | Some(Allocator { fallback: TO_NULL, .. }) => null_mut(),
+        Some(Allocator { fallback: TO_ABORT, .. }) => exhausted(bytes),
+        Some(it @ Allocator { fallback: TO_ALLOCATOR, .. }) => {
+            aligned(alignment, bytes, it.fallback_allocator)
+        }
+        Some(_) => aligned(alignment, bytes, Handle::DEFAULT_MEMORY),
+    })
 }
 
-extern "C" fn set_default_in_fortran(allocator: &usize) {
-    set_default(*allocator);
+fn exhausted(bytes: usize) -> ! {
+    if in_program() {
+        stop(format_args!(
+            "got no {bytes} bytes from an OpenMP allocator; raise its pool's size, or --memory"
+        ));
+    }
+    std::process::abort()
 }
 
+extern "C" fn plain(bytes: usize, allocator: Handle) -> *mut c_void {
+    aligned(0, bytes, allocator)
+}
+
+extern "C" fn aligned_zeroes(alignment: usize, count: usize, each: usize, allocator: Handle) -> *mut c_void {
+    let block = aligned(alignment, count.saturating_mul(each), allocator);
+    if !block.is_null() {
+        // SAFETY: it has that length.
+        unsafe { block.write_bytes(0, count * each) };
+    }
+    block
+}
+
+extern "C" fn zeroes(count: usize, each: usize, allocator: Handle) -> *mut c_void {
+    aligned_zeroes(0, count, each, allocator)
+}
+
+/// # Safety
+/// The block must be null, or one of these functions' that has not been freed. The same holds for those below.
+unsafe fn header_of(block: *mut c_void) -> Option<Header> {
+    // SAFETY: the caller's promise.
+    (!block.is_null()).then(|| unsafe { block.cast::<Header>().sub(1).read() })
+}
+
+unsafe extern "C" fn give_back(block: *mut c_void) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if let Some(Header { start, bytes, allocator }) = header_of(block) {
+            allocator.charge(-cost(bytes));
+            release(start);
+        }
+    }
+}
+
+unsafe extern "C" fn resize(block: *mut c_void, bytes: usize, allocator: Handle) -> *mut c_void {
+    // SAFETY: the caller's promise, and both blocks have the bytes that are copied.
+    unsafe {
+        let Some(old) = header_of(block) else { return plain(bytes, allocator) };
+        // The pool need not have room for both.
+        old.allocator.charge(-cost(old.bytes));
+        let moved = plain(bytes, if allocator.0.is_null() { old.allocator } else { allocator });
+        if !moved.is_null() {
+            moved.copy_from_nonoverlapping(block, bytes.min(old.bytes));
+        } else if bytes > 0 {
+            let is_charged = old.allocator.charge(cost(old.bytes));
+            let allocator = if is_charged { old.allocator } else { Handle::DEFAULT_MEMORY };
+            block.cast::<Header>().sub(1).write(Header { allocator, ..old });
+            return moved;
+        }
+        release(old.start);
+        moved
+    }
+}
+
+unsafe extern "C" fn create(_space: usize, count: c_int, traits: *const Trait) -> Handle {
+    // SAFETY: the program has given so many.
+    let traits = (0..count).map(|index| unsafe { &*traits.add(index as usize) });
+    // The last number stands for a trait's default.
+    let value =
+        |key| traits.clone().rfind(|it| it.key == key).map(|it| it.value).filter(|&it| it != usize::MAX);
+    let allocator = Allocator {
+        alignment: value(ALIGNED_TO).unwrap_or(1),
+        pool_bytes: value(POOL_SIZE),
+        used_bytes: 0,
+        fallback: value(FALLBACK).unwrap_or(0),
+        fallback_allocator: value(FALLBACK_ALLOCATOR).map_or(Handle::DEFAULT_MEMORY, |it| Handle(it as _)),
+    };
+    let place = allocator.alignment.is_power_of_two().then(|| from_heap(ALIGNMENT, size_of::<Allocator>()));
+    let place = place.unwrap_or(null_mut()).cast::<Allocator>();
+    if !place.is_null() {
+        // SAFETY: it has room for one.
+        unsafe { place.write(allocator) };
+    }
+    Handle(place)
+}
+
+unsafe extern "C" fn destroy(allocator: Handle) {
+    if allocator.traits().is_some() {
+        // SAFETY: `create` allocated it.
+        unsafe { release(allocator.0.cast()) };
+    }
+}
+
+extern "C" fn default() -> Handle {
+    if in_program() { with_task(|task| task.settings.allocator) } else { Handle::DEFAULT_MEMORY }
+}
+
+extern "C" fn set_default(allocator: Handle) {
+    if in_program() && !allocator.0.is_null() {
+        with_task(|task| task.settings.allocator = allocator);
+    }
+}
+
+/// Defines and exports functions that only arrange their arguments for one of those above.
+macro_rules! forms {
+    ($($($name:ident),+ = |$($parameter:ident: $type:ty),*| $(-> $result:ty)? $body:block)*) => {$(
+        const _: () = {
+            #[allow(unused_unsafe, clippy::macro_metavars_in_unsafe, reason = "some are unsafe code")]
+            unsafe extern "C" fn form($($parameter: $type),*) $(-> $result)? {
+                // SAFETY: our caller has promised what the runtime's function asks.
+                unsafe { $body }
+            }
+            exports! { also in children; form: $($name),+; }
+        };
+    )*};
+}
+
+forms! {
+    omp_init_allocator_ = |space: &usize, count: &c_int, traits: *const Trait| -> Handle { create(*space, *count, traits) }
+    omp_init_allocator_8_ = |space: &usize, count: &i64, traits: *const Trait| -> Handle { create(*space, *count as c_int, traits) }
+    omp_destroy_allocator_ = |allocator: &Handle| { destroy(*allocator) }
+    omp_set_default_allocator_ = |allocator: &Handle| { set_default(*allocator) }
+    GOMP_alloc = |alignment: usize, bytes: usize, allocator: Handle| -> *mut c_void {
+        Some(aligned(alignment, bytes, allocator)).filter(|it| !it.is_null() || bytes == 0).unwrap_or_else(|| exhausted(bytes))
+    }
+    __kmpc_alloc = |_thread: c_int, bytes: usize, allocator: Handle| -> *mut c_void { plain(bytes, allocator) }
+    __kmpc_aligned_alloc = |_thread: c_int, alignment: usize, bytes: usize, allocator: Handle| -> *mut c_void {
+        aligned(alignment, bytes, allocator)
+    }
+    __kmpc_free = |_thread: c_int, block: *mut c_void| { give_back(block) }
+    __kmpc_init_allocator = |_thread: c_int, space: usize, count: c_int, traits: *const Trait| -> Handle { create(space, count, traits) }
+    __kmpc_destroy_allocator = |_thread: c_int, allocator: Handle| { destroy(allocator) }
+    kmp_malloc, kmpc_malloc = |bytes: usize| -> *mut c_void { plain(bytes, Handle::DEFAULT_MEMORY) }
+    kmp_calloc, kmpc_calloc = |count: usize, each: usize| -> *mut c_void { zeroes(count, each, Handle::DEFAULT_MEMORY) }
+    kmp_realloc, kmpc_realloc = |block: *mut c_void, bytes: usize| -> *mut c_void { resize(block, bytes, Handle::DEFAULT_MEMORY) }
+    kmp_aligned_malloc, kmpc_aligned_malloc = |bytes: usize, alignment: usize| -> *mut c_void {
+        if alignment.is_power_of_two() { aligned(alignment, bytes, Handle::DEFAULT_MEMORY) } else { null_mut() }
+    }
+}
+
+// A child has its parent's blocks.
 exports! {
+    also in children;
+    plain: omp_alloc;
+    aligned: omp_aligned_alloc;
+    zeroes: omp_calloc;
+    aligned_zeroes: omp_aligned_calloc;
+    resize: omp_realloc;
+    give_back: omp_free, GOMP_free, kmp_free, kmpc_free;
+    create: omp_init_allocator;
+    destroy: omp_destroy_allocator;
+    default: omp_get_default_allocator, omp_get_default_allocator_;
     set_default: omp_set_default_allocator;
-    set_default_in_fortran: omp_set_default_allocator_;
 }

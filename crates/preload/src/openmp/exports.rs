@@ -1,4 +1,4 @@
-//! How libgomp's names come to us. Outside a threads program, such as in ranks, they go on to libgomp itself.
+//! How the names of libgomp and libomp come to us. Outside a threads program, such as in ranks, they go on to that runtime itself.
 
 use crate::base::context::{ACTIVE, in_program, is_child};
 use crate::base::image;
@@ -9,7 +9,7 @@ use std::ffi::CStr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Gives functions their names in libgomp's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
+/// Gives functions their names in a runtime's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
 /// A second function may serve the calls of a rank whose first argument passes a test.
 macro_rules! exports {
     (also in ranks where $test:expr; $($ours:path, $ranks:path: $($name:ident),+;)*) => {$($(
@@ -21,6 +21,15 @@ macro_rules! exports {
                     return ($ranks as *const ()).addr();
                 }
                 $crate::openmp::exports::choose(&ORIGINAL, $ours as *const (), caller)
+            };
+        }
+    )+)*};
+    (also in children; $($ours:path: $($name:ident),+;)*) => {$($(
+        $crate::base::interposers::routed! {
+            $name = |_, _| {
+                static ORIGINAL: lockclock::interpose::Next = lockclock::interpose::Next::new(concat!(stringify!($name), "\0"));
+                let is_ours = $crate::openmp::exports::has_been_thread();
+                if is_ours { ($ours as *const ()).addr() } else { $crate::openmp::exports::original(&ORIGINAL).addr() }
             };
         }
     )+)*};
@@ -47,7 +56,7 @@ pub fn set_call_site(return_address: usize) {
 }
 
 /// The function that the program would have called without us. A linker that found every name in this
-/// library may have left libgomp out, so it is loaded if need be.
+/// library may have left the runtime out, so it is loaded if need be.
 pub fn original(function: &Next) -> *mut c_void {
     // SAFETY: both names are C strings.
     function.found_by(|name| unsafe {
@@ -64,16 +73,28 @@ pub fn original(function: &Next) -> *mut c_void {
                 )
             })
         };
-        find(libc::RTLD_NEXT)
-            .or_else(|| find(load(c"libgomp.so.1").or_else(|| load(copy()?))?))
-            .unwrap_or_else(|| {
-                runtime::fatal(format_args!("no OpenMP runtime here has {name:?}; install libgomp"))
-            })
+        let usual = || match is_llvms() {
+            true => [c"libomp.so.5", c"libomp.so", c"libiomp5.so"].into_iter().find_map(load),
+            false => load(c"libgomp.so.1"),
+        };
+        find(libc::RTLD_NEXT).or_else(|| find(usual().or_else(|| load(copy()?))?)).unwrap_or_else(|| {
+            runtime::fatal(format_args!("no OpenMP runtime here has {name:?}; install libgomp or libomp"))
+        })
     })
+}
+
+/// Whether any loaded file has been compiled for LLVM's interface.
+pub fn is_llvms() -> bool {
+    runtime::privately(|| image::objects().iter().any(|file| file.imports(c"__kmpc_fork_call")))
 }
 
 pub fn is_in_rank() -> bool {
     !ACTIVE.get() && !is_child() && runtime::joined()
+}
+
+/// Whether this process is a thread of a job's, or has been forked from one.
+pub fn has_been_thread() -> bool {
+    ACTIVE.get() || is_child()
 }
 
 /// Where a call of the interface is to go.
@@ -86,6 +107,6 @@ pub fn choose(function: &Next, ours: *const (), caller: usize) -> usize {
 }
 
 /// For a function that has nothing to do. It tells the forms that can be cancelled that they have not been.
-pub extern "C" fn nothing() -> bool {
-    false
+pub extern "C" fn nothing() -> usize {
+    0
 }

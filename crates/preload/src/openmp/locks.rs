@@ -63,27 +63,27 @@ fn deepen(lock: LockId) -> Option<c_int> {
     })
 }
 
-extern "C" fn set(lock: *const c_void) {
+pub extern "C" fn set(lock: *const c_void) {
     if !acquire(named(lock), Call::Lock) {
         stop(format_args!("waited for the OpenMP lock at {lock:p}, which it holds already"));
     }
 }
 
-extern "C" fn test(lock: *const c_void) -> c_int {
+pub extern "C" fn test(lock: *const c_void) -> c_int {
     acquire(named(lock), Call::TryLock).into()
 }
 
-extern "C" fn set_nestable(lock: *const c_void) {
+pub extern "C" fn set_nestable(lock: *const c_void) {
     if deepen(named(lock)).is_none() {
         set(lock);
     }
 }
 
-extern "C" fn test_nestable(lock: *const c_void) -> c_int {
+pub extern "C" fn test_nestable(lock: *const c_void) -> c_int {
     deepen(named(lock)).unwrap_or_else(|| test(lock))
 }
 
-extern "C" fn unset(place: *const c_void) {
+pub extern "C" fn unset(place: *const c_void) {
     let lock = named(place);
     let Some(index) = HELD.with(|held| held.iter().rposition(|held| held.lock == lock)) else {
         stop(format_args!(
@@ -103,12 +103,12 @@ extern "C" fn unset(place: *const c_void) {
     }
 }
 
-extern "C" fn set_up(lock: *const c_void) {
+pub extern "C" fn set_up(lock: *const c_void) {
     stalled::revive(named(lock));
 }
 
 /// Takes a lock whose additive sections other threads may have [posted](posted::sections).
-extern "C" fn begin_section(lock: *const c_void) {
+pub extern "C" fn begin_section(lock: *const c_void) {
     let is_first = !IS_ADDITIVE.replace(false) && posted::before_first_section(named(lock));
     set(lock);
     if is_first {
@@ -116,7 +116,7 @@ extern "C" fn begin_section(lock: *const c_void) {
     }
 }
 
-extern "C" fn end_section(lock: *const c_void) {
+pub extern "C" fn end_section(lock: *const c_void) {
     if posted::sections::is_open() {
         posted::sections::end(named(lock), lockclock_sys::stack::pointer())
     } else {
@@ -149,11 +149,11 @@ extern "C" fn end_critical() {
 
 /// Guards an update that no instruction can make, such as that of several reductions. A user's combiner may follow
 /// pointers to anything that the other threads have written.
-extern "C" fn begin_atomic() {
+pub extern "C" fn begin_atomic() {
     begin_section(unnamed(1));
 }
 
-extern "C" fn end_atomic() {
+pub extern "C" fn end_atomic() {
     end_section(unnamed(1));
 }
 

@@ -133,7 +133,12 @@ pub fn next() -> Option<[u64; 2]> {
     })?
 }
 
-/// The same, one iteration at a time, in a loop whose step is 1.
+/// All those of the loop that this thread is in.
+pub fn iterations() -> Option<Iterations> {
+    with_task(|task| Some(task.current_loop.as_ref()?.chunks.iterations))
+}
+
+/// As [`next`], one iteration at a time, in a loop whose step is 1.
 pub fn next_one() -> Option<u64> {
     let [first, end] =
         with_loop(|current, _| current.rest).filter(|[first, end]| first < end).or_else(next)?;

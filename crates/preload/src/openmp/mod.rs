@@ -1,6 +1,6 @@
-//! OpenMP: the interface of GCC's runtime, libgomp, served on the job's workers.
+//! OpenMP: the interfaces of GCC's runtime, libgomp, and of [LLVM's and Intel's](kmp), served on the job's workers.
 //!
-//! The compiler turns each construct into calls of that interface, which [`exports`] catches. A region runs on a
+//! The compiler turns each construct into calls of one of those, which [`exports`] catches. A region runs on a
 //! [`pool`] of threads that live on. They are a [`Team`], and all that passes between them goes with the team's
 //! one barrier, under its one lock, or by a message to the [`dealer`]. Whatever can be worked out by each thread alone is, so a region with
 //! static loops takes no lock, and adds one small write to the program's own.
@@ -10,6 +10,7 @@ mod allocators;
 mod dealer;
 mod decks;
 mod exports;
+mod kmp;
 mod lineage;
 mod locks;
 mod loops;
@@ -73,6 +74,7 @@ struct Task {
     /// What it has allocated for its team's last construct.
     scratch: Option<*mut c_void>,
     reductions: Reductions,
+    doacross: Option<kmp::Doacross>,
     is_final: bool,
     is_explicit: bool,
 }
@@ -90,6 +92,7 @@ impl Task {
             has_met_loop: false,
             scratch: None,
             reductions: Reductions::NONE,
+            doacross: None,
             is_final: false,
             is_explicit: false,
         }
@@ -97,12 +100,21 @@ impl Task {
 
     /// Runs `work` as this task, and then goes back to the one before.
     fn run(self, work: impl FnOnce()) {
+        let outer = self.begin();
+        work();
+        Self::end(outer);
+    }
+
+    /// Makes it the running task, and gives the one before.
+    fn begin(self) -> Option<Self> {
         static BEGUN: AtomicU64 = AtomicU64::new(0);
         let serial = BEGUN.fetch_add(1, Relaxed) + 1;
-        let outer = switch_to(Some(Self { serial, scratch: None, ..self }));
-        work();
-        let ended = switch_to(outer);
-        ended.and_then(|task| task.scratch).into_iter().for_each(free);
+        switch_to(Some(Self { serial, scratch: None, ..self }))
+    }
+
+    /// Ends the running task, and goes back to `outer`.
+    fn end(outer: Option<Self>) {
+        switch_to(outer).and_then(|task| task.scratch).into_iter().for_each(free);
     }
 }
 
@@ -110,7 +122,6 @@ static TASK: Solo<Option<Task>> = Solo::new();
 
 /// Gives the task that was running.
 fn switch_to(next: Option<Task>) -> Option<Task> {
-    allocators::make_default(next.and_then(|task| task.settings.allocator));
     TASK.with(|task| std::mem::replace(task, next))
 }
 

@@ -31,6 +31,7 @@ impl Region {
         };
         Self {
             body,
+            call: Body::run,
             team,
             settings: settings.one_level_down(),
             lineage: Lineage { thread_locals: thread_locals::own(), ..lineage },
@@ -90,12 +91,16 @@ extern "C" fn parallel(function: Function, data: *mut c_void, threads: u32) {
 }
 
 /// A `teams` construct outside `target`. Its teams may not synchronise, so they run one after another.
-extern "C" fn teams(function: Function, data: *mut c_void, count: u32, thread_limit: u32) {
+pub fn run_teams(count: u32, thread_limit: u32, body: impl Fn()) {
     let outer = with_task(|task| *task);
     let first = outer.settings.first_team(count, thread_limit);
     for team_number in 0..first.teams {
-        Task { settings: Settings { team_number, ..first }, ..outer }.run(|| Body(function, data).run());
+        Task { settings: Settings { team_number, ..first }, ..outer }.run(&body);
     }
+}
+
+extern "C" fn teams(function: Function, data: *mut c_void, count: u32, thread_limit: u32) {
+    run_teams(count, thread_limit, || Body(function, data).run());
 }
 
 /// A region's reductions come first among its variables. It gives the size of the team, for the merging.

@@ -1,7 +1,7 @@
 //! The `omp_` functions that read and change the running task's settings.
 //!
 //! Fortran's names end in `_`, and take their arguments by reference. Those that end in `_8_` take 64-bit integers.
-//! Functions that do not depend on teams, such as `omp_get_wtime` and `omp_alloc`, are left to libgomp.
+//! Functions that do not depend on teams, such as `omp_get_wtime`, are left to the program's own runtime.
 
 use super::exports::exports;
 use super::lineage::{Ancestor, MAX_ACTIVE_LEVELS};
@@ -45,6 +45,8 @@ getters! {
     omp_get_dynamic, omp_get_dynamic_: |task| task.settings.dynamic;
     omp_get_cancellation, omp_get_cancellation_: |_| false;
     omp_in_parallel, omp_in_parallel_: |task| (task.lineage.active_level > 0);
+    omp_pause_resource, omp_pause_resource_: |task| -c_int::from(task.lineage.level > 0);
+    omp_pause_resource_all, omp_pause_resource_all_: |task| -c_int::from(task.lineage.level > 0);
     omp_in_final, omp_in_final_: |task| task.is_final;
     omp_in_explicit_task, omp_in_explicit_task_: |task| task.is_explicit;
     omp_get_level, omp_get_level_: |task| task.lineage.level;
@@ -95,7 +97,7 @@ fn narrow(integer: i64) -> c_int {
     integer.clamp(c_int::MIN.into(), c_int::MAX.into()) as c_int
 }
 
-extern "C" fn set_schedule(kind: u32, chunk: c_int) {
+pub(super) extern "C" fn set_schedule(kind: u32, chunk: c_int) {
     if let Some(schedule) = Schedule::numbered(kind, chunk.max(0) as u64) {
         with_task(|task| task.settings.schedule = schedule);
     }

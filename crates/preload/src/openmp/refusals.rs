@@ -9,19 +9,12 @@ extern "C" fn target() {
     ));
 }
 
-extern "C" fn other_runtime() {
-    stop(format_args!(
-        "began a region with LLVM's or Intel's OpenMP runtime, but only GCC's is served; build with gcc, g++ or gfortran"
-    ));
-}
-
 extern "C" fn old_compiler() {
     stop(format_args!("began an OpenMP region that was compiled before GCC 4.9; build it with a newer one"));
 }
 
 exports! {
     target: GOMP_target, GOMP_target_ext, GOMP_target_data, GOMP_target_data_ext, GOMP_target_enter_exit_data;
-    other_runtime: __kmpc_fork_call;
     old_compiler: GOMP_parallel_start, GOMP_parallel_sections_start, GOMP_parallel_loop_static_start,
         GOMP_parallel_loop_dynamic_start, GOMP_parallel_loop_guided_start, GOMP_parallel_loop_runtime_start;
 }

@@ -15,6 +15,8 @@ use lockclock_protocol::posted::Meeting;
 #[derive(Clone, Copy)]
 pub struct Region {
     pub body: Body,
+    /// How that is given its variables.
+    pub call: fn(Body),
     pub team: Team,
     pub settings: Settings,
     pub lineage: Lineage,
@@ -32,20 +34,23 @@ impl Region {
     /// A thread `stays` if it will next wait for its orders at this team's barrier. The region's end and the next one's
     /// beginning then take one hop to the leader's machine, and one back. The leader may `summon` the others for a [reduction](Team::reduce).
     pub fn take_part(&self, number: u32, stays: bool, summon: fn(Team, u64)) {
-        let team = self.team.seen_by(number);
         if number > 0 {
             runtime::note_region(self.address(), false);
         }
+        self.task_of(number).run(|| {
+            self.first_loop.inspect(|&plan| loops::begin(plan));
+            (self.call)(self.body);
+            // The last barrier has no call of its own, and is named as if by one at the body's first byte.
+            set_call_site(self.address() + 1);
+            pass_last_barrier(self.team.seen_by(number), stays, summon);
+        });
+    }
+
+    /// The implicit task of that member.
+    pub(super) fn task_of(&self, number: u32) -> Task {
+        let team = self.team.seen_by(number);
         let (lineage, region) = (self.lineage.within(team), self.address());
-        Task { lineage, team, region, reductions: self.reductions, ..Task::initial(self.settings) }.run(
-            || {
-                self.first_loop.inspect(|&plan| loops::begin(plan));
-                self.body.run();
-                // The last barrier has no call of its own, and is named as if by one at the body's first byte.
-                set_call_site(region + 1);
-                pass_last_barrier(team, stays, summon);
-            },
-        );
+        Task { lineage, team, region, reductions: self.reductions, ..Task::initial(self.settings) }
     }
 }
 

@@ -9,8 +9,8 @@ pub const MONOTONIC: u32 = 1 << 31;
 #[derive(Clone, Copy)]
 pub struct Iterations {
     start: u64,
-    end: u64,
-    step: u64,
+    pub end: u64,
+    pub step: u64,
     pub count: u64,
 }
 
@@ -27,6 +27,17 @@ impl Iterations {
             false => start.saturating_sub(end).div_ceil(step.wrapping_neg()),
         };
         Self { start, end, step, count }
+    }
+
+    /// From `first` as far as `last`, which may be of any type.
+    pub fn inclusive(first: i128, last: i128, step: i128) -> Self {
+        let count = if (last - first) * step.signum() < 0 { 0 } else { (last - first) / step + 1 };
+        Self {
+            start: first as u64,
+            end: (first + count * step) as u64,
+            step: step as u64,
+            count: count as u64,
+        }
     }
 
     pub fn up_to(end: u64) -> Self {
@@ -124,6 +135,8 @@ mod tests {
         assert_eq!(Iterations::signed(10, 0, -3).count, 4);
         assert_eq!(Iterations::signed(10, 0, 3).count, 0);
         assert_eq!(Iterations::signed(i64::MIN, i64::MAX, 1).count, u64::MAX);
+        assert_eq!(Iterations::inclusive(10, 1, -3).count, 4);
+        assert_eq!(Iterations::inclusive(1, 0, 3).count, 0);
         assert_eq!(Iterations::unsigned(false, 10, 0, 3u64.wrapping_neg()).count, 4);
     }
 

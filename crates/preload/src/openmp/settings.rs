@@ -1,5 +1,7 @@
 //! What OpenMP calls the internal control variables, and the `OMP_` variables that they start from.
 
+use super::allocators::Handle;
+use super::exports::is_llvms;
 use super::lineage::{Lineage, MAX_ACTIVE_LEVELS};
 use super::schedule::{Kind, Schedule};
 use crate::base::context::MAIN;
@@ -24,7 +26,7 @@ pub struct Settings {
     pub schedule: Schedule,
     pub stack_bytes: Option<usize>,
     /// What `omp_set_default_allocator` was given.
-    pub allocator: Option<usize>,
+    pub allocator: Handle,
     /// What a `teams` construct has unless it says otherwise: how many, and the thread limit of each. 0 if not set.
     pub max_teams: u32,
     pub teams_thread_limit: u32,
@@ -53,9 +55,11 @@ impl Settings {
                 .unwrap_or(if is_nested { usize::MAX } else { 1 })
                 .min(MAX_ACTIVE_LEVELS),
             dynamic: read("OMP_DYNAMIC", boolean).unwrap_or(false),
-            schedule: read("OMP_SCHEDULE", schedule).unwrap_or(Schedule::new(Kind::Dynamic, 1)),
-            stack_bytes: read("OMP_STACKSIZE", bytes).or_else(|| read("GOMP_STACKSIZE", bytes)),
-            allocator: None,
+            schedule: read("OMP_SCHEDULE", schedule).unwrap_or_else(usual_schedule),
+            stack_bytes: ["OMP_STACKSIZE", "GOMP_STACKSIZE", "KMP_STACKSIZE"]
+                .into_iter()
+                .find_map(|it| read(it, bytes)),
+            allocator: Handle::DEFAULT_MEMORY,
             max_teams: read("OMP_NUM_TEAMS", positive).unwrap_or(0),
             teams_thread_limit: read("OMP_TEAMS_THREAD_LIMIT", positive).unwrap_or(0),
             team_number: 0,
@@ -97,6 +101,11 @@ impl Settings {
         self.threads[..if is_uniform { MAX_ACTIVE_LEVELS } else { 1 }].fill(threads);
         self.has_sizes = true;
     }
+}
+
+/// That which the program's own runtime has for `schedule(runtime)`.
+fn usual_schedule() -> Schedule {
+    Schedule::new(if is_llvms() { Kind::Static } else { Kind::Dynamic }, 0)
 }
 
 /// A script that was written for one machine sets the variable to that machine's cores. A team of one is asked for on purpose.

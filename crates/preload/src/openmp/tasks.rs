@@ -33,6 +33,51 @@ pub fn explain_overflow() {
     }
 }
 
+/// A child of the running task, which is about to run.
+pub(super) fn descend(is_final: bool) -> Task {
+    DEPTH.fetch_add(1, Relaxed);
+    with_task(|parent| Task { is_final: parent.is_final || is_final, is_explicit: true, ..*parent })
+}
+
+/// To be told when that has ended.
+pub fn ascend() {
+    DEPTH.fetch_sub(1, Relaxed);
+}
+
+pub fn refuse_detached() -> ! {
+    stop(format_args!(
+        "made an OpenMP task with `detach`, but tasks run at once here; wait for the event inside the task"
+    ));
+}
+
+/// How a `taskloop` asks to be divided.
+#[derive(Clone, Copy)]
+pub enum Division {
+    /// Into so many, or 0 if it does not say.
+    Tasks(u64),
+    /// Into parts of at least so many iterations.
+    Grain(u64),
+    /// Of just so many, but for the last.
+    StrictGrain(u64),
+}
+
+impl Division {
+    /// The [bounds](Iterations::bounds) of each task.
+    pub fn parts(self, iterations: Iterations) -> impl Iterator<Item = [u64; 2]> {
+        let count = iterations.count;
+        let tasks = match self {
+            Self::Tasks(0) | Self::Grain(0) | Self::StrictGrain(0) => 1,
+            Self::Tasks(tasks) => tasks,
+            Self::Grain(grain) => (count / grain).max(1),
+            Self::StrictGrain(grain) => count.div_ceil(grain),
+        };
+        (0..tasks.min(count)).map(move |task| match self {
+            Self::StrictGrain(grain @ 1..) => iterations.bounds(task * grain..(task + 1) * grain),
+            _ => iterations.bounds(share(count, tasks, task)),
+        })
+    }
+}
+
 /// Makes a task's own copy of its variables, where copying their bytes will not do.
 type Constructor = Option<unsafe extern "C" fn(*mut c_void, *mut c_void)>;
 
@@ -60,11 +105,8 @@ impl Template {
             }
             bounds.inspect(|&bounds| variables.cast::<[u64; 2]>().write(bounds));
         }
-        let parent = with_task(|task| *task);
-        DEPTH.fetch_add(1, Relaxed);
-        Task { is_final: parent.is_final || self.flags & FINAL != 0, is_explicit: true, ..parent }
-            .run(|| Body(function, variables).run());
-        DEPTH.fetch_sub(1, Relaxed);
+        descend(self.flags & FINAL != 0).run(|| Body(function, variables).run());
+        ascend();
         if is_copied {
             free(variables);
         }
@@ -76,18 +118,12 @@ impl Template {
             // SAFETY: they follow the two bounds.
             unsafe { self.body.1.cast::<Reductions>().add(2).read() }.register(team().size, Team::ALONE);
         }
-        let count = iterations.count;
-        let is_strict = self.flags & (GRAINSIZE | STRICT) == GRAINSIZE | STRICT;
-        let tasks = match size {
-            0 => 1,
-            grain if is_strict => count.div_ceil(grain),
-            grain if self.flags & GRAINSIZE != 0 => (count / grain).max(1),
-            tasks => tasks,
+        let division = match self.flags & (GRAINSIZE | STRICT) {
+            0 | STRICT => Division::Tasks(size),
+            GRAINSIZE => Division::Grain(size),
+            _ => Division::StrictGrain(size),
         };
-        for task in 0..tasks.min(count) {
-            let part = if is_strict { task * size..(task + 1) * size } else { share(count, tasks, task) };
-            self.run(Some(iterations.bounds(part)));
-        }
+        division.parts(iterations).for_each(|bounds| self.run(Some(bounds)));
     }
 }
 
@@ -101,9 +137,7 @@ extern "C" fn task(
     flags: u32,
 ) {
     if flags & DETACH != 0 {
-        stop(format_args!(
-            "made an OpenMP task with `detach`, but tasks run at once here; wait for the event inside the task"
-        ));
+        refuse_detached();
     }
     Template { body: Body(function, data), constructor, bytes, alignment, flags }.run(None);
 }

@@ -139,7 +139,7 @@ extern "C" fn end_copying_single(variables: *mut c_void) {
 }
 
 /// It tells the forms that can be cancelled that they have not been.
-extern "C" fn barrier() -> bool {
+pub extern "C" fn barrier() -> bool {
     team().reduce(Meeting::Within, |_, _| unreachable!("all members go on"));
     false
 }

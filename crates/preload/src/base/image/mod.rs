@@ -31,8 +31,8 @@ type Elf = FileHeader64<NativeEndian>;
 const WORD: usize = size_of::<usize>();
 
 /// The runtimes of C, C++ and Fortran, by the stems of their names. Their globals describe one process.
-const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock \
-                        linux-vdso";
+const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libomp libiomp5 \
+                        libatomic liblockclock linux-vdso";
 
 /// The code that the kernel has put in the process. It is found at the start, since a handler may ask.
 pub static VDSO: LazyLock<Range<usize>> = LazyLock::new(|| {

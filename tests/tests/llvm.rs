@@ -1,0 +1,98 @@
+//! OpenMP programs that clang has built, and so use the interface of LLVM's and Intel's runtimes. Each must print what GCC's build does
+//! natively, since clang and libomp have faults of their own.
+
+use lockclock_tests::{Finished, Running, Sandbox, installed};
+use std::process::Command;
+
+fn finish(command: &mut Command) -> Finished {
+    Running::start(command.env("OMP_NUM_THREADS", "6").env("OMP_WAIT_POLICY", "passive")).finish()
+}
+
+#[track_caller]
+fn is_right(source: &str, flags: &[&str], options: &str) {
+    if !installed(&["clang"]) {
+        return;
+    }
+    let (sandbox, source) = (Sandbox::new(), format!("tests/programs/openmp/{source}"));
+    let native = finish(&mut sandbox.command(sandbox.compile_plain(&source, &["-fopenmp", "-lm"]))).success();
+    let program = sandbox.compile_by_clang(&source, &[&["-fopenmp", "-lm", "-w"], flags].concat());
+    let job = finish(sandbox.lockclock(&format!("run --nodes 3 {options} --")).arg(program));
+    assert!(!job.stderr.contains("strict"), "{}", job.stderr);
+    assert_eq!(job.success(), native);
+}
+
+#[test]
+fn what_clang_makes_otherwise_than_gcc_is_right() {
+    is_right("llvm.c", &[], "");
+    is_right("llvm.c", &["-O0", "-fnoopenmp-use-tls", "-no-pie", "-fno-pie"], "--workers-per-node 2");
+}
+
+#[test]
+fn regions_change_size_and_nest() {
+    is_right("regions.c", &[], "");
+}
+
+#[test]
+fn reductions_and_their_combiners_are_right() {
+    is_right("reductions.c", &[], "");
+    is_right("combiners.c", &[], "");
+}
+
+#[test]
+fn threadprivate_data_is_kept_and_copied() {
+    is_right("threadprivate.c", &[], "");
+}
+
+/// GCC constructs a thread's `threadprivate` strings after `copyin` has filled them.
+#[test]
+fn the_constructs_work_in_cpp() {
+    if !installed(&["clang++"]) {
+        return;
+    }
+    let words = |thread: usize| {
+        let more = ["first", " and more"].get(thread).unwrap_or(&"");
+        format!(
+            "{thread} firstshort{}a string too long to lie within its object{more}\n",
+            "x".repeat(40 - thread)
+        )
+    };
+    let expected =
+        format!("143 994 998001 0 1 4 9 16 25 36 49 64\n{}1 12\n", String::from_iter((0..6).map(words)));
+    let sandbox = Sandbox::new();
+    for storage in ["-fopenmp", "-fnoopenmp-use-tls"] {
+        sandbox.compile_by_clang("tests/programs/openmp/objects.cpp", &["-std=c++17", "-fopenmp", storage]);
+        assert_eq!(finish(&mut sandbox.lockclock("run --nodes 3 -- ./objects")).success(), expected);
+    }
+}
+
+#[test]
+fn the_format_that_main_sets_describes_every_thread() {
+    is_right("affinity_format.c", &[], "");
+}
+
+#[test]
+fn locks_hold_within_and_between_regions() {
+    is_right("claims.c", &[], "");
+}
+
+#[test]
+fn what_is_not_served_stops_the_job_with_its_name() {
+    if installed(&["clang"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile_by_clang("tests/programs/openmp/llvm.c", &["-fopenmp", "-w"]);
+        assert!(sandbox.run("run -- ./llvm unserved").failure().contains("called kmp_get_affinity_max_proc"));
+        assert!(sandbox.run("run --on-failure continue -- ./llvm").failure().contains("uses OpenMP"));
+    }
+}
+
+#[test]
+fn a_rank_keeps_libomps_own_threads() {
+    if installed(&["clang"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile_by_clang(
+            "tests/programs/openmp/rank.c",
+            &["-fopenmp", "-Wl,--as-needed", "-llockclock"],
+        );
+        assert_eq!(finish(&mut sandbox.lockclock("run --ranks 2 -- ./rank")).success(), "4950\n");
+    }
+}
