@@ -8,7 +8,7 @@ use lockclock_node::control::{self, Order};
 use lockclock_node::seal::random;
 use lockclock_protocol::job::Ending;
 use lockclock_sys::stand_in;
-use lockclock_sys::watcher::{Arrival, Call, Listener, News};
+use lockclock_sys::watcher::{Arrival, Call, Listener, News, locks};
 use rustix::io::Errno;
 use std::io;
 use std::os::fd::AsFd;
@@ -92,7 +92,7 @@ impl Guard {
             return trace(arrival, |reason| self.state().stop(reason));
         }
         let mut renewal = arrival.renewal.take();
-        let ([parent, _], mut state) = (arrival.ticket, self.state());
+        let ([parent, _], child, mut state) = (arrival.ticket, arrival.process, self.state());
         let Some(listener) = arrival.admit().map(Arc::new) else { return };
         if state.has_handed_over {
             return leave_to_answer(listener.as_fd());
@@ -100,22 +100,21 @@ impl Guard {
         state.listeners.push(listener.clone());
         drop(state);
         while let news @ (News::Call | News::Nothing) = listener.wait(None) {
-            let mut state = self.state();
+            let state = self.state();
             if state.has_handed_over {
                 break;
             }
             let Some(call) = (news == News::Call).then(|| listener.take()).flatten() else { continue };
-            match objection(&call, parent) {
-                None => {
-                    // A server may be slow, and other children need not wait for it.
-                    drop(state);
+            // A server or another machine may be slow, and other children need not wait for it.
+            drop(state);
+            let contest = || locks::objection(&call, &listener, parent, child);
+            match objection(&call, parent).map_or_else(contest, |reason| Ok(Some(reason))) {
+                Ok(None) => {
                     renewal.iter_mut().for_each(|it| it.prepare(&call));
                     listener.answer(&call, None)
                 }
-                Some(reason) => {
-                    state.stop(reason);
-                    state.held.push((listener.clone(), call));
-                }
+                Ok(Some(reason)) => self.state().stop_at(reason, &listener, call),
+                Err(error) => listener.answer(&call, Some(Err(error))),
             }
         }
         self.state().listeners.retain(|it| !Arc::ptr_eq(it, &listener));
@@ -123,6 +122,14 @@ impl Guard {
 }
 
 impl State {
+    fn stop_at(&mut self, reason: String, listener: &Arc<Listener>, call: Call) {
+        if self.has_handed_over {
+            return listener.answer(&call, Some(Err(Errno::NOLCK)));
+        }
+        self.stop(reason);
+        self.held.push((listener.clone(), call));
+    }
+
     fn stop(&self, reason: String) {
         let order = Order::Stop(Ending { status: Ending::FAILED, reason: Some(reason) });
         // If no node is left, the job is over already.

@@ -50,7 +50,7 @@ pub fn serve_program(call: SystemCall) -> Emulated {
         Service::OutputCopies => output::real_file::send_copy(call, make),
         _ => None,
     });
-    rewritten.or_else(|| serve_as_it_is(call))
+    rewritten.or_else(|| coherence::among_children(call, || serve_as_it_is(call)))
 }
 
 fn change_setting(
@@ -79,7 +79,9 @@ fn serve_as_it_is(call: SystemCall) -> Emulated {
     };
     channels::with_file_locks(call, |call| {
         channels::with_other_lockers(call, |call| {
-            signs::around(call, |call| open_file_locks::across_machines(call, make))
+            signs::around(call, |call| {
+                open_file_locks::beside_children(call, |call| open_file_locks::across_machines(call, make))
+            })
         })
     })
 }

@@ -22,6 +22,8 @@ static PLANS: [AtomicPtr<Plan>; 2] = [const { AtomicPtr::new(std::ptr::null_mut(
 static IS_GUARDED: Flag = Flag::new();
 /// Whether each child has the guarded plan, [with renewal](Plan::renewing).
 static RENEWS: Flag = Flag::new();
+/// Whether each has that plan so that its locks are [asked about](lockclock_sys::watcher::locks).
+static ASKS: Flag = Flag::new();
 /// Where children are watched if there is no warden.
 static COMMANDS_DOOR: OnceLock<String> = OnceLock::new();
 
@@ -55,6 +57,14 @@ pub fn renew_names(is_needed: bool) {
     }
 }
 
+/// Says whether their locks are to be asked about, likewise.
+pub fn ask_about_locks(is_needed: bool) {
+    ASKS.set(is_needed);
+    if is_needed {
+        plan_for_command();
+    }
+}
+
 /// The name of the door at which this machine's command watches children, in a job without wardens.
 pub fn commands_door() -> Option<&'static str> {
     COMMANDS_DOOR.get().map(String::as_str)
@@ -81,7 +91,7 @@ fn plan_if(is_guarded: bool) -> Option<&'static Plan> {
 }
 
 fn plan() -> Option<&'static Plan> {
-    plan_if(IS_GUARDED.get() || RENEWS.get())
+    plan_if(IS_GUARDED.get() || RENEWS.get() || ASKS.get())
 }
 
 fn set_plan(is_guarded: bool, wanted: Option<Plan>) {

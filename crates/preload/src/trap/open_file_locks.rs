@@ -9,9 +9,10 @@ use crate::base::context::{MAIN, is_alone, me};
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::{signals, stop};
 use crate::remote::coherence::locks::{self, File};
+use crate::remote::coherence::{self, lockers};
 use crate::remote::{self, descriptors};
 use crate::synchronisation;
-use libc::{F_OFD_SETLK, F_OFD_SETLKW, LOCK_NB, LOCK_UN, SYS_fcntl, SYS_flock, c_int};
+use libc::{F_OFD_SETLK, F_OFD_SETLKW, F_SETLK, F_SETLKW, LOCK_NB, LOCK_UN, SYS_fcntl, SYS_flock, c_int};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
 use rustix::fs::{FlockOperation, flock};
@@ -52,6 +53,28 @@ pub fn across_machines(call: SystemCall, make: impl Fn(SystemCall) -> Emulated) 
         }
         nap = NAPS.end.min(nap * 2);
     }
+}
+
+/// Has `make` make a call, and stops the job if that has been granted a lock which a child may hold on another machine.
+pub fn beside_children(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
+    let [descriptor, command, ..] = call.arguments.map(|argument| argument as c_int);
+    let is_programs = call.number == SYS_fcntl && [F_SETLK, F_SETLKW].contains(&command);
+    let is_open_files = call.number == SYS_flock && command & LOCK_UN == 0
+        || call.number == SYS_fcntl && [F_OFD_SETLK, F_OFD_SETLKW].contains(&command);
+    if !(is_programs || is_open_files) || is_alone() || !coherence::is_in_use() {
+        return make(call);
+    }
+    let result = make(call).unwrap_or_else(|| call.make_staged());
+    let owner = descriptors::owner_of(descriptor).unwrap_or(me());
+    if result.is_ok()
+        && (is_programs && me() != MAIN || owner != me() || coherence::may_share_with_children())
+        && !runtime::in_handler()
+        && let Some((file, _)) = remote::try_ask(owner, locks::through, descriptor).flatten()
+        && remote::try_ask(if is_programs { MAIN } else { owner }, lockers::has_contested, file) == Some(true)
+    {
+        stop(format_args!("has been granted a lock that a child {}", lockclock_sys::watcher::locks::REFUSAL));
+    }
+    Some(result)
 }
 
 /// False if the descriptor's `flock` has had to be given up.

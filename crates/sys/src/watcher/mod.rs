@@ -9,6 +9,7 @@
 //! A handler without `SA_RESTART` makes a waiting call fail with `EINTR`, which `dash` does not expect of `cd` or of a pattern. So each
 //! handler of `SIGCHLD` is given that flag. No program can rely on its lack, since the signal may as well come just before a call.
 
+pub mod locks;
 pub mod names;
 pub mod renewal;
 mod tracer;

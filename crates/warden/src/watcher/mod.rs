@@ -32,7 +32,7 @@ use lockclock_sys::descriptor::FIRST_PRIVATE;
 use lockclock_sys::stand_in;
 use lockclock_sys::warden::{Change, Name};
 use lockclock_sys::watcher::renewal::Renewal;
-use lockclock_sys::watcher::{Arrival, Call, Listener, News, Plan};
+use lockclock_sys::watcher::{Arrival, Call, Listener, News, Plan, locks};
 use openings::Openings;
 use renumbering::Renumbering;
 use rustix::io::Errno;
@@ -228,6 +228,11 @@ impl Watcher<'_> {
     fn consider(&self, call: &Call, listener: &Listener) -> Result<Option<Result<i64, Errno>>, Over> {
         if stand_in::is_locked_by(call) {
             return Err(self.term.stop(stand_in::REFUSAL.into()));
+        }
+        match locks::objection(call, listener, self.parent, self.child) {
+            Ok(None) => {}
+            Ok(Some(reason)) => return Err(self.term.stop(reason)),
+            Err(error) => return Ok(Some(Err(error))),
         }
         let write = Write::by(call, |path| self.recorder().is_at_stake(path));
         self.note_left(Some(call), write.as_ref())?;

@@ -4,7 +4,7 @@
 
 use super::caches::{self, Subject};
 use super::messages::Want;
-use super::{HERE, names, post, privately, undisturbed};
+use super::{HERE, devices, hearsay, lockers, names, post, privately, undisturbed};
 use crate::base::context::{Flag, MAIN, ProcessWide, me};
 use crate::base::signature::Name;
 use crate::remote::handover::IS_FORBIDDEN;
@@ -29,6 +29,28 @@ static HAS_HEARD: Flag = Flag::new();
 /// To be called before each child.
 pub fn note_start() {
     HAS_STARTED.set(true);
+}
+
+/// The same, once the thread may make calls.
+pub fn enrol() {
+    hearsay::enrol();
+    let is_used = |()| post::with_manager(None, |it| !it.holders().is_empty());
+    let has_any = |uses_caches| privately(move || devices::has_any_with_own_locks(uses_caches));
+    let is_watched = !IS_FORBIDDEN.get()
+        && has_any(true)
+        && (super::is_in_use() || has_any(false) || try_ask(MAIN, is_used, ()) == Some(true));
+    privately(move || watched::ask_about_locks(is_watched));
+    if is_watched {
+        lockers::expect_child();
+    }
+}
+
+/// To be called once all caches have what a child has written that has been waited for.
+pub fn note_wait() {
+    lockers::after_wait();
+    if HAS_STARTED.get() && !lockclock_sys::ancestry::has_children() {
+        hearsay::strike_off(me());
+    }
 }
 
 /// To be told of each call by which a child could say that it has written.
@@ -94,7 +116,7 @@ pub fn note_check() -> i64 {
     CHECKED.with(|checked| std::mem::replace(checked, clock_gettime(ClockId::RealtimeCoarse).tv_sec))
 }
 
-fn renew_changed() {
+pub fn renew_changed() {
     let checked = note_check();
     for (_, subject) in caches::open_files() {
         let changed = || subject.status().map(|it| (it.st_ctime, it.st_ctime_nsec));

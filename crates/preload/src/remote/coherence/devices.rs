@@ -30,14 +30,43 @@ struct Mount {
     place: Option<u64>,
     is_common: bool,
     is_cached_on_disk: bool,
+    keeps_own_locks: bool,
+}
+
+/// The kinds of FUSE whose servers decide locks, or that hold nobody's data.
+const FUSES_WITHOUT_OWN_LOCKS: [&[u8]; 6] =
+    [b"ceph-fuse", b"glusterfs", b"juicefs", b"lxcfs", b"gvfsd-fuse", b"portal"];
+const OPTIONS_FOR_OWN_LOCKS: [&[u8]; 5] =
+    [b"nolock", b"local_lock=all", b"local_lock=flock", b"local_lock=posix", b"nobrl"];
+
+fn is_fuse_with_own_locks(kind: &[u8]) -> bool {
+    kind == b"fuse" || kind.strip_prefix(b"fuse.").is_some_and(|it| !FUSES_WITHOUT_OWN_LOCKS.contains(&it))
+}
+
+fn ask_for_own_locks(options: &[u8]) -> bool {
+    options.split(|&byte| byte == b',').any(|it| OPTIONS_FOR_OWN_LOCKS.contains(&it))
+}
+
+fn lines_of(mounts: &[u8]) -> impl Iterator<Item = Vec<&[u8]>> {
+    mounts.split(|&byte| byte == b'\n').map(|line| line.split(|&byte| byte == b' ').collect())
+}
+
+/// Whether this machine has a mount whose locks keep out no other. FUSE counts only if the job `uses_caches`, since much of it is local.
+pub fn has_any_with_own_locks(uses_caches: bool) -> bool {
+    lines_of(&std::fs::read("/proc/self/mountinfo").unwrap_or_default()).any(|fields| {
+        matches!(fields[..], [.., kind, _, options] if ask_for_own_locks(options) || uses_caches && is_fuse_with_own_locks(kind))
+    })
+}
+
+/// Whether this device's is such a one.
+pub fn keeps_own_locks(device: u64) -> bool {
+    Mount::of(device).keeps_own_locks
 }
 
 impl Mount {
     fn listed_in(mounts: &[u8], device: u64) -> Self {
         let wanted = format!("{}:{}", major(device), minor(device));
-        let lines =
-            mounts.split(|&byte| byte == b'\n').map(|line| Vec::from_iter(line.split(|&byte| byte == b' ')));
-        let its = lines.filter_map(|fields| match fields[..] {
+        let its = lines_of(mounts).filter_map(|fields| match fields[..] {
             [_, _, number, _, place, .., kind, _, options] if number == wanted.as_bytes() => {
                 Some((place, kind, options))
             }
@@ -47,6 +76,7 @@ impl Mount {
             place: Some(FxBuildHasher.hash_one(place)),
             is_common: COMMON.contains(&kind),
             is_cached_on_disk: options.split(|&byte| byte == b',' || byte == b'=').any(|it| it == b"fsc"),
+            keeps_own_locks: ask_for_own_locks(options) || is_fuse_with_own_locks(kind),
         })
     }
 
@@ -117,9 +147,10 @@ pub fn renumber(call: SystemCall) {
 
 #[test]
 fn a_device_is_found_by_all_of_its_number() {
-    let mounts = b"1 0 0:51 / /scratch rw - nfs a:/s rw,fsc=x\n2 0 0:5 /x /work rw - nfs a:/h rw\n3 0 0:5 / /home rw shared:1 - nfs a:/h rw\n";
+    let mounts = b"1 0 0:51 / /scratch rw - nfs a:/s rw,fsc=x,nolock\n2 0 0:5 /x /work rw - nfs a:/h rw\n3 0 0:5 / /home rw shared:1 - nfs a:/h rw,local_lock=none\n";
     let found = [5, 51, 6].map(|minor| Mount::listed_in(mounts, makedev(0, minor)));
     let hash = |place: &[u8]| Some(FxBuildHasher.hash_one(place));
     assert_eq!(found.map(|it| it.place), [hash(b"/home"), hash(b"/scratch"), None]);
     assert_eq!(found.map(|it| it.is_cached_on_disk), [false, true, false]);
+    assert_eq!(found.map(|it| it.keeps_own_locks), [false, true, false]);
 }

@@ -1,9 +1,9 @@
 //! The tokens that this process holds. Any of its threads may use them, and none of this touches shared memory.
 
 use super::caches::Subject;
-use super::lengths;
-use super::messages::{Grant, Key, Message, Recall, Right, Want};
+use super::messages::{Claim, Grant, Key, Message, Recall, Right, Want};
 use super::post::{IS_OVER, send_to_manager};
+use super::{claims, lengths};
 use crate::base::context::ProcessWide;
 use crate::base::system_call::borrow;
 use crate::remote::caller::{INTERRUPT_POLL, Mortality, has_job_ended};
@@ -144,6 +144,14 @@ pub fn acquire(key: Key, want: Want, subject: Option<Subject>, on_grant: impl Fn
     })
 }
 
+/// Whether a lock conflicts with one on another machine. `None` if the job has ended.
+pub fn is_contested(key: Key, claim: Claim) -> Option<bool> {
+    wait(key, |token| (!token.is_asking).then(|| token.is_asking = true))?;
+    let grant = ask(key, Want::Lock(claim));
+    change(key, |token| (token.is_asking, token.calls) = (false, token.calls - u32::from(grant.is_some())));
+    grant.map(|it| it.is_contested)
+}
+
 /// The answer counts as a call. `None` if the job has ended.
 fn ask(key: Key, want: Want) -> Option<Grant> {
     if IS_OVER.get() {
@@ -195,7 +203,9 @@ fn give_back_if_closed(key: Key) {
     if !look(key, begin) {
         return;
     }
-    let is_given = open_descriptors(key).is_empty() && ask(key, Want::Close).is_some();
+    let is_given = open_descriptors(key).is_empty()
+        && claims::of_children(key).is_empty()
+        && ask(key, Want::Close).is_some();
     change(key, |token| {
         token.is_asking = false;
         if is_given {
@@ -232,12 +242,13 @@ pub fn right_to(key: Key) -> Right {
 
 /// Answers a recall. It takes a thread of its own, since it waits for calls and for the server.
 pub fn handle_recall(key: Key, recall: Recall) {
-    change(key, |token| token.is_yielding = true);
     let left = match recall {
+        Recall::Lock(claim) => return judge(key, claim),
         Recall::Kept => Right::Write,
         Recall::Writing => Right::Read,
         Recall::All | Recall::ForRemoval => Right::None,
     };
+    change(key, |token| token.is_yielding = true);
     let lower = |token: &mut Token| {
         let right = token.right;
         (token.calls == 0).then(|| {
@@ -252,13 +263,21 @@ pub fn handle_recall(key: Key, recall: Recall) {
         flush(key, &open);
         open.first().inspect(|&&number| lengths::report(key, Subject::of_descriptor(number)));
     }
-    let is_open = !open.is_empty();
+    let is_open = !open.is_empty() || !claims::of_children(key).is_empty();
     change(key, |token| {
         token.descriptors = open.into_iter().collect();
         token.is_removed |= is_open && recall == Recall::ForRemoval;
         (token.is_yielding, token.is_flushing) = (false, false);
     });
     send_to_manager(key, Message::Done { is_open });
+}
+
+fn judge(key: Key, claim: Claim) {
+    let own = open_descriptors(key).into_iter().flat_map(claims::held_through);
+    if own.chain(claims::of_children(key)).any(|it| claims::conflict(it, claim)) {
+        send_to_manager(key, Message::Objection);
+    }
+    send_to_manager(key, Message::Done { is_open: true });
 }
 
 pub fn keeps_any() -> bool {

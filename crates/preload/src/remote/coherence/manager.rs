@@ -31,9 +31,36 @@ pub struct Manager {
     /// Where children have been started, and whether any of their parents had met a file system that needs tokens.
     childrens_sites: BTreeSet<Site>,
     has_cached_children: bool,
+    pub parents: Parents,
     /// The tokens that would not do.
     in_vain: BTreeSet<Key>,
     outbox: Vec<(WorkerId, Key, Order)>,
+}
+
+/// The workers that may have a child.
+#[derive(Default)]
+pub struct Parents {
+    all: BTreeSet<WorkerId>,
+    /// Those that have been told that no other has.
+    unaware: BTreeSet<WorkerId>,
+}
+
+impl Parents {
+    /// Gives those who must hear of that.
+    pub fn enrol(&mut self, parent: WorkerId) -> Vec<WorkerId> {
+        self.all.insert(parent);
+        self.unaware.extract_if(.., |&it| it != parent).collect()
+    }
+
+    pub fn strike_off(&mut self, parent: WorkerId) {
+        self.all.remove(&parent);
+    }
+
+    pub fn others_than(&mut self, asker: WorkerId) -> Vec<WorkerId> {
+        let others = Vec::from_iter(self.all.iter().copied().filter(|&it| it != asker));
+        self.unaware.extend(others.is_empty().then_some(asker));
+        others
+    }
 }
 
 #[derive(Default)]
@@ -55,6 +82,8 @@ struct File {
     awaited: Option<BTreeSet<Client>>,
     /// The one that is renewing its cache. No request begins meanwhile.
     renewer: Option<Client>,
+    /// Whether one of those who have been asked about a lock has objected.
+    is_contested: bool,
 }
 
 impl Manager {
@@ -79,6 +108,11 @@ impl Manager {
             file.holders.remove(&client);
         }
         self.advance(key.inode);
+    }
+
+    /// It comes before that holder's answer.
+    pub fn handle_objection(&mut self, key: Key) {
+        self.files.entry(key.inode).and_modify(|it| it.is_contested = true);
     }
 
     pub fn handle_naming(&mut self, key: Key, naming: Naming) {
@@ -154,8 +188,12 @@ impl Manager {
     }
 
     fn grant(&mut self, inode: u64, file: &mut File, client @ (_, cache): Client, want: Want) -> Grant {
+        let is_contested = std::mem::take(&mut file.is_contested);
         if want == Want::Close {
             return Grant::default();
+        } else if let Want::Lock(_) = want {
+            file.holders.entry(client).or_default();
+            return Grant { is_contested, ..Grant::default() };
         }
         let is_stale = self.written.get(&inode).map_or(self.has_forgotten, |it| !it.fresh.contains(&cache));
         file.renewer = is_stale.then_some(client);
@@ -176,6 +214,7 @@ impl Manager {
             must_keep,
             length,
             is_in_vain: self.in_vain.contains(&Key { inode, cache }),
+            is_contested: false,
         }
     }
 }
@@ -187,6 +226,10 @@ impl File {
             Want::Read => (Recall::Writing, Right::Write, Right::Read),
             Want::Write => (Recall::All, Right::Read, Right::None),
             Want::Remove => (Recall::ForRemoval, Right::None, Right::None),
+            Want::Lock(claim) => {
+                let others = self.holders.keys().filter(|other| other.1 != client.1);
+                return others.map(|&other| (other, Recall::Lock(claim))).collect();
+            }
             Want::Close => {
                 self.holders.remove(&client);
                 let is_needed = |keeper: &Client| self.holders.keys().any(|holder| holder.1 != keeper.1);
@@ -232,6 +275,7 @@ mod tests {
         must_keep: false,
         length: None,
         is_in_vain: false,
+        is_contested: false,
     });
     const STALE: Order = Order::Grant(Grant {
         is_stale: true,
@@ -239,6 +283,7 @@ mod tests {
         must_keep: false,
         length: None,
         is_in_vain: false,
+        is_contested: false,
     });
 
     #[test]
@@ -287,5 +332,30 @@ mod tests {
         manager.handle_gone(WorkerId(2));
         answer(manager, 0, false);
         assert!(manager.files.is_empty());
+    }
+
+    #[test]
+    fn a_lock_is_put_to_every_holder_of_another_cache_and_takes_no_right() {
+        let claim = super::super::messages::Claim { is_flock: true, is_exclusive: true, is_childs: true };
+        let mut manager = Manager::default();
+        [0, 3].into_iter().for_each(|worker| drop(want(&mut manager, worker, Want::Read)));
+        assert_eq!(want(&mut manager, 2, Want::Lock(claim)), [(0, Order::Recall(Recall::Lock(claim)))]);
+        manager.handle_objection(key(0));
+        let contested = Order::Grant(Grant { is_contested: true, ..Grant::default() });
+        assert_eq!(answer(&mut manager, 0, true), [(2, contested)]);
+        assert_eq!(want(&mut manager, 0, Want::Lock(claim)).len(), 2);
+        assert_eq!(
+            (answer(&mut manager, 2, true), answer(&mut manager, 3, true)),
+            (vec![], vec![(0, FRESH)])
+        );
+        assert_eq!(want(&mut manager, 0, Want::Write), [(3, Order::Recall(Recall::All))]);
+    }
+
+    #[test]
+    fn whoever_was_told_of_no_parents_hears_of_the_next_once() {
+        let (mut parents, [one, other]) = (Parents::default(), [1, 2].map(WorkerId));
+        assert_eq!((parents.others_than(one), parents.others_than(other)), (vec![], vec![]));
+        assert_eq!((parents.enrol(one), parents.enrol(one)), (vec![other], vec![]));
+        assert_eq!((parents.others_than(other), parents.enrol(other)), (vec![one], vec![one]));
     }
 }

@@ -34,6 +34,16 @@ pub enum Want {
     Remove,
     /// No right any more: the worker has closed the file.
     Close,
+    /// No new right, but word of whether a holder objects to this.
+    Lock(Claim),
+}
+
+/// A lock on a file, or on any part of it, where each machine [keeps its own](super::claims).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    pub is_flock: bool,
+    pub is_exclusive: bool,
+    pub is_childs: bool,
 }
 
 impl Want {
@@ -41,7 +51,7 @@ impl Want {
         match self {
             Self::Read => Right::Read,
             Self::Write | Self::Remove => Right::Write,
-            Self::Close => Right::None,
+            Self::Close | Self::Lock(_) => Right::None,
         }
     }
 }
@@ -59,6 +69,8 @@ pub struct Grant {
     pub length: Option<u64>,
     /// Whether the token [would not do](super::paths).
     pub is_in_vain: bool,
+    /// Whether a holder has objected to a lock.
+    pub is_contested: bool,
 }
 
 /// What a holder is to give up.
@@ -70,6 +82,8 @@ pub enum Recall {
     ForRemoval,
     /// Only the descriptor by which it has kept a removed file.
     Kept,
+    /// Nothing, but it is to object if this conflicts with a lock of its own or its children's.
+    Lock(Claim),
 }
 
 /// A file that is about to be used, on a file system where tokens [may not do](super::paths).
@@ -91,6 +105,9 @@ pub enum Message {
     Want(Want),
     Grant(Grant),
     Recall(Recall),
+    Objection,
+    /// From a process to itself, which needs a thread to [hear of its children's locks](super::lockers).
+    Listen,
     /// How long a writer has left the file, where other caches [may never learn that](super::lengths).
     Length(u64),
     /// The answer to a recall, or to a grant that has found the cache stale.

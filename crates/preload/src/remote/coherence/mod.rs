@@ -17,10 +17,13 @@
 pub mod caches;
 mod calls;
 mod children;
+mod claims;
 pub mod devices;
 mod folders;
+mod hearsay;
 mod holder;
 mod lengths;
+pub mod lockers;
 pub mod locks;
 mod manager;
 mod messages;
@@ -34,7 +37,7 @@ pub use messages::Want;
 use crate::base::context::{ACTIVE, MAIN, in_program, is_alone, is_child, is_deputy, me};
 use crate::base::file_systems;
 use crate::base::signature::Name;
-use crate::base::system_call::SystemCall;
+use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::Deed;
 use caches::Subject;
 use lockclock::runtime;
@@ -184,6 +187,9 @@ fn flush_other_machines() {
 pub fn before_spawn() {
     if applies() {
         children::note_start();
+        if in_program() {
+            children::enrol();
+        }
         flush_other_machines();
         undisturbed(|| privately(|| names::look_up(HERE)));
         if !is_alone() && in_program() {
@@ -194,20 +200,58 @@ pub fn before_spawn() {
 
 /// To be called when one has been waited for. It may have changed any name, and any file.
 pub fn after_wait() {
-    if !applies() || is_alone() {
-        return;
-    } else if is_in_use() {
+    if applies() && !is_alone() {
+        renew_others();
+    }
+    if applies() && may_ask() {
+        children::note_wait();
+    }
+}
+
+fn may_ask() -> bool {
+    in_program() && (!runtime::in_handler() || runtime::handlers::may_call())
+}
+
+fn renew_others() {
+    if is_in_use() {
         undisturbed(|| privately(|| names::announce(names::outside())));
     }
-    if in_program() && (!runtime::in_handler() || runtime::handlers::may_call()) {
+    if may_ask() {
         children::renew_files();
+    }
+}
+
+/// Whether a child of another thread's may be using files that this one has under a cache.
+pub fn may_share_with_children() -> bool {
+    applies() && !is_alone() && in_program() && !runtime::in_handler() && hearsay::may_be_any() && is_in_use()
+}
+
+/// Has `serve` see to a call of the program's, which may bring word from another thread's child, or read what that has written.
+pub fn among_children(call: SystemCall, serve: impl FnOnce() -> Emulated) -> Emulated {
+    if may_share_with_children() && hearsay::is_due_before(call) {
+        heed_hearsay();
+    }
+    let made = serve();
+    if applies() && !is_alone() && in_program() && is_in_use() {
+        hearsay::note(call);
+    }
+    made
+}
+
+fn heed_hearsay() {
+    if hearsay::take_news() {
+        renew_others();
+        privately(children::renew_changed);
     }
 }
 
 /// To be called before the thread lets others go on. They must see what its children have told it of.
 pub fn before_publishing() {
-    if applies() && !is_alone() && in_program() && !runtime::in_handler() && children::take_news() {
-        after_wait();
+    if applies() && !is_alone() && in_program() && !runtime::in_handler() {
+        if children::take_news() {
+            renew_others();
+        }
+        heed_hearsay();
     }
 }
 
@@ -224,6 +268,8 @@ pub fn receive(from: Peer, mail: &[u8], spawn: impl FnOnce(Box<dyn FnOnce() + Se
         (key, Message::Naming(naming)) => post::with_manager(None, |it| it.handle_naming(key, naming)),
         (_, Message::Unnamed(path)) => post::with_manager(None, |it| it.paths.forget(&path)),
         (_, Message::Changed(folder)) => post::with_manager(None, |it| it.paths.note_changed(folder)),
+        (key, Message::Objection) => post::with_manager(None, |it| it.handle_objection(key)),
+        (_, Message::Listen) => spawn(Box::new(lockers::listen)),
         (key, Message::Grant(grant)) => holder::handle_grant(key, grant),
         (key, Message::Recall(recall)) => spawn(Box::new(move || holder::handle_recall(key, recall))),
     }
@@ -243,7 +289,7 @@ pub fn note_jobs_end() {
     post::IS_OVER.set(true);
 }
 
-/// Whether this process must stay, for a file that it has removed and that is open on another machine.
+/// Whether this process must stay, for a file that it has removed and that is open on another machine, or for a child's lock.
 pub fn keeps_any() -> bool {
-    holder::keeps_any()
+    holder::keeps_any() || claims::are_any()
 }

@@ -23,7 +23,7 @@ struct Office {
 
 static OFFICE: ProcessWide<Option<Office>> = ProcessWide::new(None);
 
-fn send(to: Peer, key: Key, message: Message) {
+pub fn send(to: Peer, key: Key, message: Message) {
     let bytes = postcard::to_stdvec(&(key, message)).expect("a message can be encoded");
     mail::send(to, Mail::Request(Kind::Token.with(bytes)));
 }
