@@ -115,6 +115,7 @@ lint:
 	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --workspace --no-deps --document-private-items
 	$(CARGO) deny check bans licenses sources
 	tests/scripts/known_issues.py --check
+	tests/scripts/manual.py
 
 # Apart from `lint`, because it downloads a database.
 advisories:

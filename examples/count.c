@@ -1,4 +1,4 @@
-/* Eight threads add their numbers to one total. It is the first program of docs/THREADS.md. */
+/* Eight threads add their numbers to one total. It is the first program of docs/reference/THREADS.md. */
 #include <pthread.h>
 #include <stdio.h>
 

@@ -2,7 +2,7 @@
  *
  * Link with -llockclock, and start with `lockclock run --ranks N -- PROGRAM`. The N ranks share named
  * regions. The mutexes, condition variables and barriers in a region are the ordinary pthread_ ones, and
- * all zeroes is a valid mutex or condition variable. docs/MEMORY_MODEL.md says who sees a write, and when.
+ * all zeroes is a valid mutex or condition variable. docs/reference/MEMORY_MODEL.md says who sees a write, and when.
  */
 #ifndef LOCKCLOCK_H
 #define LOCKCLOCK_H

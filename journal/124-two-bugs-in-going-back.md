@@ -9,7 +9,7 @@ that answer and the call for a few instructions. It is a wake-up of another proc
 much of its life there. So 2 of 23 pauses froze a machine with an answer on its way, and it wrote after the file had been put back.
 
 The answer now says *until when* the lease lasts, and the worker looks at the clock last of all. What is left is the time from that
-look to the end of the call. No user process can close that, and [RESTART.md](../docs/RESTART.md) says so.
+look to the end of the call. No user process can close that, and [RESTART.md](../docs/reference/RESTART.md) says so.
 
 Our tests missed it because their programs write a few times in each step, and so are almost never caught waiting for an answer.
 

@@ -37,5 +37,5 @@ This comes from reading `fs/nfs/inode.c` and `fs/nfs/write.c`. No real NFS was a
 
 ## What it costs
 
-[THREADS.md](../docs/THREADS.md#what-if-each-machine-has-its-own-cache-as-with-nfs) has the round trips. On any file system, a job of several machines makes one or two more `fstat`s for each call on a file.
+[THREADS.md](../docs/reference/THREADS.md#what-if-each-machine-has-its-own-cache-as-with-nfs) has the round trips. On any file system, a job of several machines makes one or two more `fstat`s for each call on a file.
 A thread's process that is stopped holds up whoever needs its tokens. `main`'s process keeps about 100 bytes for each file that the job has written.

@@ -33,4 +33,4 @@ names but those that are there from the start.
 Most have one cause: the log restores bytes under names, while a program also holds inodes, offsets and the far ends of pipes.
 
 For inherited files we first had the job stop, and changed the new test to expect that. A review found the test weaker for it, so it is back as it was.
-Only the offset of a file that the program has used is set back, since others may share one that it has not. What is left is in [LIMITS.md](../docs/LIMITS.md#failures).
+Only the offset of a file that the program has used is set back, since others may share one that it has not. What is left is in [LIMITS.md](../docs/reference/LIMITS.md#failures).

@@ -13,7 +13,7 @@ could see the new word beside old pages.
 In the test, the destructor found cells unfilled in 8 jobs of 8, and the thread that waited for futures in 4 of 8. A thread pool of
 `packaged_task`s crashed in 3 runs of 4, with "pure virtual method called" or a segmentation fault.
 
-[ATOMICS.md](../docs/ATOMICS.md) did warn of "any library whose quick path is one acquire load", and also said that `shared_ptr` and `promise` work. Nobody had
+[ATOMICS.md](../docs/reference/ATOMICS.md) did warn of "any library whose quick path is one acquire load", and also said that `shared_ptr` and `promise` work. Nobody had
 put the two together. The earlier tests missed it because their threads arrive together, or the reader comes first. It then takes the slow path, which has an atomic
 instruction. Only a reader that comes late, and has computed meanwhile without a system call, takes the quick one.
 
@@ -37,7 +37,7 @@ It is recognised by its layout, a condition variable and then a pointer to the m
 
 ## What is left
 
-[LIMITS.md](../docs/LIMITS.md#programs) now lists the other differences: a `stop_callback` on a thread's stack, the handlers that libstdc++ keeps for a process, `setrlimit` of
+[LIMITS.md](../crates/preload/README.md#programs) now lists the other differences: a `stop_callback` on a thread's stack, the handlers that libstdc++ keeps for a process, `setrlimit` of
 `main`'s stack, robust mutexes, and a mutex that another thread unlocks.
 
 One more wrong answer is within the contract, and is easy to write. `counts[std::move(word)]++`, under a mutex with no condition variable, hands over bytes that were

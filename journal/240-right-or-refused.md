@@ -4,7 +4,7 @@
 
 Version 0.2 listed a dozen ways in which a race-free threads program could differ from its native run without a word. Small
 programs, each compared with its native run, found three more. Each now gives the native answer, stops the job with the reason, or is in
-[one list](../docs/LIMITS.md#what-can-still-give-a-wrong-answer-without-a-word) as a data race or as something that no runtime can see.
+[one list](../docs/reference/LIMITS.md#what-can-still-give-a-wrong-answer-without-a-word) as a data race or as something that no runtime can see.
 
 ## What was wrong, and what was done
 

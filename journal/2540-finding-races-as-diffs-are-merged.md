@@ -16,7 +16,7 @@ So it is enough to show that a store was made on a copy which lacked the other.
 | Send every diff's old bytes to the page's master | Finds nearly all, and doubles what writers of shared pages send |
 | Send a checksum of them, and fetch the bytes if it differs | Four bytes a page. But the writer must keep its old twin, and the verdict comes a round trip after a mesh has let the program go on |
 | Only compare arriving bytes with unpublished stores | Free on the wire, and my first idea. It finds nothing with `continue`, where a writer gets only a notice, nor on a fresh array, whose owner has no twin |
-| **Five local proofs** | Chosen. [ARCHITECTURE.md](../docs/ARCHITECTURE.md#data-races) lists them |
+| **Five local proofs** | Chosen. [ARCHITECTURE.md](../crates/protocol/README.md#data-races) lists them |
 
 Old bytes are sent only by a writer whose copy is out of date, and zeroes cost nothing. They may be a 128th of what the node publishes, after the first 16 KiB, so their cost has a bound.
 A publication to a home grows by a byte or two.

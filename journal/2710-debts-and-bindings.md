@@ -7,7 +7,7 @@ where `auto` takes 2.3 and 6. But `auto` gives race-free programs wrong answers:
 
 ## What was built
 
-[ARCHITECTURE.md](../docs/ARCHITECTURE.md#debts-and-bindings) has the rules. There are two ideas, which landed one after the other.
+[ARCHITECTURE.md](../docs/internals/ARCHITECTURE.md#debts-and-bindings) has the rules. There are two ideas, which landed one after the other.
 
 1. Put a write-back off until a token leaves the node. Locks that stay there then cost nothing.
 2. Skip it for bytes whose page says which lock has them. Whoever lacks that token must ask first.

@@ -9,7 +9,7 @@ had grown rests, reclaims, trails of interleaved rows and pages in doubt, which 
 
 The owner keeps the master copy and the list of sharers. A sharer that stores makes a twin and claims the page. The owner admits it, and gives it a copy of
 the list. From then on that writer sends exact diffs straight to the owner and the subscribers, and notices to the rest, with the same code as the owner's.
-A page is in one of six states, which [ARCHITECTURE.md](../docs/ARCHITECTURE.md#pages-and-publication) draws.
+A page is in one of six states, which [ARCHITECTURE.md](../docs/internals/ARCHITECTURE.md#pages-and-publication) draws.
 
 Only the first row of each table below was built, unless it has figures. The others were set aside by argument.
 

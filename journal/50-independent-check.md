@@ -1,7 +1,7 @@
 # The independent check
 
 Tests written beside the code share its blind spots. So [tests/independent](../tests/independent) was written from the
-specification (now [MEMORY_MODEL.md](../docs/MEMORY_MODEL.md)), the README, the user's documents, the header and `--help`, without sight of the source, the other tests or
+specification (now [MEMORY_MODEL.md](../docs/reference/MEMORY_MODEL.md)), the README, the user's documents, the header and `--help`, without sight of the source, the other tests or
 their checker.
 
 ## The last run
@@ -23,7 +23,7 @@ Stills, atlas, reboots and eight scenes are new since 8b094aa. At aa57cbb they f
 The short round passed too, on two cores: 156 checks.
 
 **A flood delays a real drop.** With a timeout of 1 s, a machine that failed while links were choked was told of as dropped after
-1.1 to 6.5 s (median 3.1), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
+1.1 to 6.5 s (median 3.1), where [FAILURES.md](../docs/reference/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
 that the news itself was queued. At 8b094aa it was 1.2 to 6.0 s.
 
 **Is a store of the same value a rewrite?** The specification lets a page stay with a worker that "rewrites" it barrier after barrier, and does
@@ -47,7 +47,7 @@ the jobs and the faults; the client and the checker were the independent ones, u
 **Peak traffic on these hosts was below 300,000 sections a second**, so the promises are not checked at that rate. `bench records`, which
 records nothing, did 278,000 to 287,000 there.
 
-The logs agree with [FAILURES.md](../docs/FAILURES.md). The short pause dropped nobody, a link that stayed cut cost the later of its
+The logs agree with [FAILURES.md](../docs/reference/FAILURES.md). The short pause dropped nobody, a link that stayed cut cost the later of its
 two machines, every restarted machine rejoined, and those that were dropped alive exited with 70. No other machine was dropped. Twelve threads never began, and were excused as below.
 
 **At 8b094aa**, six such jobs had 71 million sections, at up to 256,000 a second, and no violation. One of them lacked two restarts by a fault of its script, and
@@ -110,7 +110,7 @@ links are still narrow, and they stay so for 6 s more. No other may go, and each
 
 **Onset** kills, pauses or cuts off one machine of a flood, the first or another: while it waits for the last machine, within 30 ms
 of that one's start, within 5 ms of the first rank's, or in the first wave. Once a rank of another machine has begun, the job must
-finish with all the other machines and their ranks. Before that it may fail, as [LIMITS.md](../docs/LIMITS.md) says, but not hang,
+finish with all the other machines and their ranks. Before that it may fail, as [LIMITS.md](../docs/reference/LIMITS.md) says, but not hang,
 nor exit with 0, nor fail for a fault shorter than the timeout.
 
 **Turns** lets timed waiters give up on a held mutex, before or while its holder unlocks. Once all those calls have returned, as a
@@ -246,7 +246,7 @@ Each of these was found otherwise.
 ## Where the check itself was wrong
 
 - A three-way split was meant to leave no majority, but of nine machines one side had three of the five voters. It dropped
-  the other six and stopped for lost data, as [FAILURES.md](../docs/FAILURES.md) says. Sides now have two machines at most,
+  the other six and stopped for lost data, as [FAILURES.md](../docs/reference/FAILURES.md) says. Sides now have two machines at most,
   with the same seed, timing and load. Note the price: a split of 1.35 s ended a job all of whose machines were alive.
 - It expected status 0 under `continue` after a rank's `exit(9)`. The job exits with 9, and with 0 if the rank was killed.
 - It expected `--nodes 1` to start. That needs `--copies 1`.
@@ -266,7 +266,7 @@ Each was judged by someone who had not written the change.
 | Change | Verdict |
 |---|---|
 | The three scenes of e39dd92 | as strict |
-| The disk harness | matches [DISKS.md](../docs/DISKS.md); no diff exists to compare |
+| The disk harness | matches [DISKS.md](../docs/reference/DISKS.md); no diff exists to compare |
 | The wider stencil stage | as strict |
 | Corrections to the fault driver and the scripted tests | as strict |
 | The smaller split | as strict for its purpose |

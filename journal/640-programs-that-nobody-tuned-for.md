@@ -35,7 +35,7 @@ machines with four cores, whose least round trip was 1 ms. Each job ran once. Ea
 Small runs on one machine had shown that the last two could not end within the rental. So LULESH was given a tenth of its cycles; all 130 took 34.4 s natively. SPECFEM3D was given 25 s, with `--profile` and
 a report of every step. A native step of it takes 45 ms.
 
-A second rental, with a least round trip of 2 ms, ran the same build on groups of 4 machines. It also ran two programs that [we had tried before](../docs/OPENMP.md).
+A second rental, with a least round trip of 2 ms, ran the same build on groups of 4 machines. It also ran two programs that [we had tried before](../docs/reference/OPENMP.md).
 
 | Program | Native: median, and range | 4 machines | Speed-up |
 |---|---|---|---|

@@ -33,7 +33,7 @@ On `29731e4e`, in `halos-one-node-storm`, a paused launcher died of SIGHUP. The 
 with no lockclock about. The check was run once more with the same seed, and passed.
 
 On `1ec45efb`, `couriers-stop-fatal` waited in vain for its job to end. Its seed had chosen to kill a machine that ran no worker, so the job
-[rightly went on](../docs/FAILURES.md), and all eight workers' records kept growing. The last fault now strikes a machine that has a worker. With that change and the same seeds, all 134 checks that end in such a fault passed. A second reader found it as strict as before.
+[rightly went on](../docs/reference/FAILURES.md), and all eight workers' records kept growing. The last fault now strikes a machine that has a worker. With that change and the same seeds, all 134 checks that end in such a fault passed. A second reader found it as strict as before.
 
 | `1ec45efb` on 64 machines | Mode | Faults | Checked |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 One rental of 64 virtual machines with four cores, for an hour, with release builds. No machine ran two jobs at once, but three groups of 16 and three of 4 ran side by side, so a row's three runs are of different machines in the same minutes.
 The groups ran `29731e4e`, and all 64 together `1ec45efb`. The release has [two mends more](661-five-late-bugs.md) than the first: of how wardens agree, and of mapped files under `continue`. No job here reaches either.
 
-[PERFORMANCE.md](../docs/PERFORMANCE.md) has the table. Every run that ended gave the native answer. `survey`'s larger jobs were not run natively: they passed its own check, with the digests that 0.2 gives at 64 and 256 shots.
+[PERFORMANCE.md](../docs/reference/PERFORMANCE.md) has the table. Every run that ended gave the native answer. `survey`'s larger jobs were not run natively: they passed its own check, with the digests that 0.2 gives at 64 and 256 shots.
 
 ## Against the aims
 

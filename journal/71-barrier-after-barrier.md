@@ -40,4 +40,4 @@ also less code: the home answers at once, and logs nothing.
 Each case has a scripted story and an independent scene. The oracle now excuses a lost page only if two rewrites were at most four barriers apart. With that, 36,000 seeds passed, and 24,000 with
 the limits shrunk.
 
-A page that has become exclusive stays so when its worker stops rewriting it, since nobody sees those stores any more. [LIMITS.md](../docs/LIMITS.md) says so.
+A page that has become exclusive stays so when its worker stops rewriting it, since nobody sees those stores any more. [LIMITS.md](../docs/reference/LIMITS.md) says so.

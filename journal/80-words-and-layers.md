@@ -5,7 +5,7 @@ already have names. The folders of `protocol` said who acts (`agent/`, `home/`) 
 were mixed in both. `Agent` had 89 methods, and all of them could reach the 26 fields of `Client`. Pages and barriers
 are about to be rebuilt, and that should not mean touching locks.
 
-**The words** were changed by a script, in a commit of its own; [the glossary](../docs/GLOSSARY.md) has the table. The golden traces
+**The words** were changed by a script, in a commit of its own; [the glossary](../crates/protocol/README.md#our-own-words) has the table. The golden traces
 differ in 15 names and nothing else. The script was wrong wherever one of our nouns is also plain English: "an extent may
 span" became "an extent may release batch". Such comments were mended by hand. Words for things that have no name in the
 literature were kept, and are marked in the glossary.

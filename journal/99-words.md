@@ -8,7 +8,7 @@
 | Rename every such word | `Question`, `seat` and `warden` are each on 300 lines or more, and the field has no word for the last two that is not taken. *Announcement* for `Fact` made lines wrap, and added twelve |
 | **Rename in the code wherever the field has a word, and define the rest** | Chosen. It took twenty words, which are the last ten rows below |
 
-[The glossary](../docs/GLOSSARY.md) now has three lists. Only the first is of our own terms. The third has plain words such as *claim*, *turn* and *fill*, which 0.2 counted as ours.
+[The glossary](../crates/protocol/README.md#our-own-words) now has three lists. Only the first is of our own terms. The third has plain words such as *claim*, *turn* and *fill*, which 0.2 counted as ours.
 They were not renamed, since they mean what they mean anywhere, and are listed so that the code's names can be looked up.
 
 ## The older entries' words

@@ -1,7 +1,7 @@
 # The journal
 
 Mostly one entry for each decision: the problem, what was tried with its numbers, and why one option won. An entry describes the code
-as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
+as it then was; [ARCHITECTURE.md](../docs/internals/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
 [Entry 99](99-words.md#the-older-entries-words) maps the older entries' words to today's.
 
 The folder [bugs](bugs) has a short file for each bug that has been mended since version 0.3.0.

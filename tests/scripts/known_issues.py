@@ -14,7 +14,7 @@ RANKS = {
 OPENING = """# Known issues
 
 Every bug that is known and not yet mended has a line here, the worst first. Each links to a script that shows it, with its trigger and its cause.
-[LIMITS.md](LIMITS.md) has what lockclock does not set out to do. `make known-issues` writes this page from [tests/known_bugs](../tests/known_bugs/README.md).
+[LIMITS.md](reference/LIMITS.md) has what lockclock does not set out to do. `make known-issues` writes this page from [tests/known_bugs](../tests/known_bugs/README.md).
 """
 
 

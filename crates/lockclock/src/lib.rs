@@ -3,7 +3,7 @@
 //! `lockclock run --ranks N -- PROGRAM` starts N copies of a program. They share named regions, and the
 //! [`Mutex`]es, [`Condvar`]s and [`Barrier`]s in them. What a rank writes while it holds a mutex is on two
 //! machines when the unlock returns, and is seen by whoever locks that mutex next. What it writes outside
-//! any is seen after the next [`barrier()`]. `docs/MEMORY_MODEL.md` has the exact rules.
+//! any is seen after the next [`barrier()`]. `docs/reference/MEMORY_MODEL.md` has the exact rules.
 //!
 //! ```no_run
 #![doc = include_str!("../examples/histogram.rs")]

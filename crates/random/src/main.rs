@@ -1,6 +1,6 @@
 //! Generates race-free programs that check every read against a model, and runs them on real processes.
 //!
-//! A seed chooses a job and a program of one [`Kind`]. `docs/TESTING.md` says what to do when one fails.
+//! A seed chooses a job and a program of one [`Kind`]. `docs/internals/TESTING.md` says what to do when one fails.
 
 mod case;
 mod dice;

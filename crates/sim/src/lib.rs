@@ -1,7 +1,7 @@
 //! A seeded simulator: the real protocol on simulated machines, judged by an oracle of the memory model.
 //!
 //! [`run`] turns a seed into a job, a random program, a network and a series of faults, and a seed always replays
-//! exactly. A [`World`] can also be driven by hand, to tell one story. See `docs/TESTING.md`.
+//! exactly. A [`World`] can also be driven by hand, to tell one story. See `docs/internals/TESTING.md`.
 #![forbid(unsafe_code)]
 
 mod dice;

@@ -1,4 +1,4 @@
-//! Saved writes on disk: `--data` and `--resume`. docs/DISKS.md tells the whole story.
+//! Saved writes on disk: `--data` and `--resume`. The crate's README tells the whole story.
 //!
 //! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `log_writer` gathers
 //! records into batches. When a job starts, a `reader`, which knows the `formats` of earlier releases too, replays

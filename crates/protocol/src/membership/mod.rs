@@ -6,7 +6,7 @@
 //! reports to the Raft leader, whose `leader_policy` chooses the next view change to propose.
 //!
 //! A process starts as a `joiner` and becomes a `local_member`; `lifecycle` moves it from one to the other.
-//! docs/FAILURES.md tells the whole story.
+//! The crate's README tells the whole story.
 
 mod configuration;
 mod control_message;

@@ -1,6 +1,6 @@
 //! Which accesses the memory model allows, given all that has happened so far.
 //!
-//! It follows `docs/MEMORY_MODEL.md` with plain sets of accesses, and has no clocks or pages. Where that document
+//! It follows `docs/reference/MEMORY_MODEL.md` with plain sets of accesses, and has no clocks or pages. Where that document
 //! leaves a doubt, it promises less, so a read that it allows has exactly one right answer.
 
 use fixedbitset::FixedBitSet as Accesses;

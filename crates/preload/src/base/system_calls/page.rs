@@ -1,4 +1,4 @@
-//! Keeps `docs/SYSTEM_CALLS.md` equal to the table.
+//! Keeps `docs/reference/SYSTEM_CALLS.md` equal to the table.
 
 use super::table::ROWS;
 use super::{Effect, Row, Support};
@@ -8,7 +8,7 @@ const OPENING: &str = "# System calls
 Every system call of a [threads program](THREADS.md) is supported, harmless or refused. Those of its children, and of ranks, go to the kernel.
 The last column matters only under [`restart`](RESTART.md), and holds for ranks too.
 
-`UPDATE_EXPECT=1 cargo test -p lockclock-preload` writes this page from [the runtime's table](../crates/preload/src/base/system_calls/table.rs).
+`UPDATE_EXPECT=1 cargo test -p lockclock-preload` writes this page from [the runtime's table](../../crates/preload/src/base/system_calls/table.rs).
 ";
 
 const PARTS: [&str; 4] = [
@@ -53,5 +53,5 @@ fn table(part: usize) -> String {
 #[test]
 fn the_manual_has_the_table() {
     let page = OPENING.to_owned() + &String::from_iter((0..PARTS.len()).map(table));
-    expect_test::expect_file!["../../../../../docs/SYSTEM_CALLS.md"].assert_eq(&page);
+    expect_test::expect_file!["../../../../../docs/reference/SYSTEM_CALLS.md"].assert_eq(&page);
 }
