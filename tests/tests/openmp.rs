@@ -390,6 +390,11 @@ fn a_static_loop_whose_iterations_depend_on_each_other_is_dealt_like_any_other()
 }
 
 #[test]
+fn directives_that_only_move_data_to_a_device_leave_it_on_the_host() {
+    Program::new("target_data.c").compare("", "").success();
+}
+
+#[test]
 fn a_teams_record_is_freed_when_its_leader_ends() {
     Program::new("short_lives.c").compare("--memory 2M", "").success();
 }

@@ -17,12 +17,12 @@ use std::path::Path;
 const SET_ID: u32 = 0o6000;
 /// The OpenMP that is not served: how its entry points begin, and why.
 const FOREIGN_OPENMP: [(&str, &str); 3] = [
-    ("GOMP_target", HAS_TARGET),
+    ("GOMP_target_ext", HAS_TARGET),
     ("__tgt_target", HAS_TARGET),
     ("GOMP_parallel_end", "has OpenMP that was compiled before GCC 4.9; build it with a newer one"),
 ];
 const HAS_TARGET: &str =
-    "has OpenMP `target` constructs, but a device cannot use shared memory; build it without them";
+    "has OpenMP `target` regions, but a device cannot use shared memory; build it without them";
 /// How the symbols of the sanitizers begin that take over `malloc`, `mmap` and threads, as lockclock does, with the name of each.
 const SANITIZERS: [(&str, &str); 3] = [("__asan_", "address"), ("__tsan_", "thread"), ("__lsan_", "leak")];
 const C11_IMPORTS: [&str; 3] = ["thrd_create", "mtx_lock", "call_once"];
