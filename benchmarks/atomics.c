@@ -1,7 +1,7 @@
 // Times atomic instructions: on private memory, on a shared word of each thread's own, and on one word for all.
 //
 //   lockclock cc -O2 -pthread benchmarks/atomics.c -o atomics
-//   lockclock run --consistency auto --nodes 4 -- ./atomics 8
+//   lockclock run --nodes 4 -- ./atomics 8
 
 #include <pthread.h>
 #include <stdatomic.h>

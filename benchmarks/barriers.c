@@ -1,7 +1,7 @@
 // What threads cost before they do any work: starting them, an empty barrier, and joining them.
 //
 //   make build/barriers
-//   lockclock run --consistency auto --nodes 16 --workers-per-node 4 -- build/barriers --threads 64
+//   lockclock run --nodes 16 --workers-per-node 4 -- build/barriers --threads 64
 //
 // `create_ms` is until main's last pthread_create has returned, and `start_ms` until every thread has run and
 // met the others once. Each barrier is timed by the first thread. No two machines' clocks are compared.

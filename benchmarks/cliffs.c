@@ -1,7 +1,7 @@
 // Patterns that are nearly free natively, and that once cost seconds here. It prints the time of one repetition.
 //
 //   make build/cliffs
-//   lockclock run --consistency auto -- build/cliffs lock_all
+//   lockclock run -- build/cliffs lock_all
 #include "common.h"
 #include <sys/mman.h>
 

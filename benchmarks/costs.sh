@@ -11,11 +11,8 @@ field() { grep -o "\"$1\":[^,}]*" <<< "$2" | tail -n 1 | cut -d: -f2 | tr -d '"'
 program() {
     local mode=$1 name=$2
     shift 2
-    for consistency in "" "--consistency auto"; do
-        # shellcheck disable=SC2086
-        result=$(timeout 100 "$lockclock" run "${cluster[@]}" --on-failure "$mode" $consistency -- "build/$name" "$@" 2> /dev/null)
-        echo "$name $mode ${consistency:+auto}: $(field seconds "$result") s $(field digest "$result" | cut -c1-6)"
-    done
+    result=$(timeout 100 "$lockclock" run "${cluster[@]}" --on-failure "$mode" -- "build/$name" "$@" 2> /dev/null)
+    echo "$name $mode: $(field seconds "$result") s $(field digest "$result" | cut -c1-6)"
 }
 
 program restart survey --threads 16 --shots 4 --steps 300

@@ -1,7 +1,7 @@
 // Times pthread_create, while the threads made so far either wait or work.
 //
 //   lockclock cc -O2 -pthread benchmarks/creates.c -o creates
-//   lockclock run --consistency auto --nodes 64 -- ./creates 1024 work
+//   lockclock run --nodes 64 -- ./creates 1024 work
 
 #include <pthread.h>
 #include <stdio.h>

@@ -1,6 +1,6 @@
 """Times Devito's steps: an 8th-order wave with one source and a line of 101 receivers. Nothing here knows of lockclock.
 
-    CC=lockclock-cc DEVITO_LANGUAGE=openmp lockclock run --consistency auto -- python devito_steps.py 860x860x860 --steps 50
+    CC=lockclock-cc DEVITO_LANGUAGE=openmp lockclock run -- python devito_steps.py 860x860x860 --steps 50
 
 It ends with a fingerprint of the receivers' traces, which must be that of a native run with the same arguments.
 """

@@ -1,6 +1,6 @@
 // What a section costs when it needs nothing from another machine: each thread rewrites 320-byte records, one to a section.
 //
-//     lockclock run --consistency auto --nodes 4 --workers-per-node 4 --run-ahead -- build/one_record --threads 1 --locks 1
+//     lockclock run --nodes 4 --workers-per-node 4 --run-ahead -- build/one_record --threads 1 --locks 1
 //
 // All threads go round the same --locks records, or with --own 1 round as many of their own, on pages of their own.
 // Processor time is given too, since a busy machine stretches the other.

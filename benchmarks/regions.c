@@ -1,6 +1,6 @@
 // What OpenMP's constructs cost when they have nothing to do: the median of nine batches, in microseconds.
 //
-//     lockclock cc -O2 -fopenmp regions.c && OMP_NUM_THREADS=4 lockclock run --consistency auto --nodes 1 --copies 1 -- ./a.out [REPEATS]
+//     lockclock cc -O2 -fopenmp regions.c && OMP_NUM_THREADS=4 lockclock run --nodes 1 --copies 1 -- ./a.out [REPEATS]
 #include <omp.h>
 #include <stdio.h>
 #include <stdlib.h>

@@ -5,7 +5,7 @@ It runs a job at `--link 2ms` and at `--link 20ms`, and divides the difference i
 long in both runs and cancels out, so make the problem small. If the program's last line is JSON, its times are
 treated likewise: those whose keys are `seconds` or end in `_ms`.
 
-    OMP_NUM_THREADS=4 benchmarks/round_trips.py target/release/lockclock run --consistency auto --nodes 4 -- build/solver --side 32 --steps 20
+    OMP_NUM_THREADS=4 benchmarks/round_trips.py target/release/lockclock run --nodes 4 -- build/solver --side 32 --steps 20
 """
 
 import json

@@ -2,7 +2,7 @@
 // much slower than the plain one, or sends much more, shows a cliff. The options may be combined.
 //
 //   make build/shapes
-//   lockclock run --consistency auto --nodes 4 --workers-per-node 4 --summary -- build/shapes --threads 16 --by-hand 1 --reduce 1
+//   lockclock run --nodes 4 --workers-per-node 4 --summary -- build/shapes --threads 16 --by-hand 1 --reduce 1
 #include "common.h"
 
 static long threads = 4, planes = 512, side = 128, steps = 60;

@@ -1,6 +1,6 @@
 // The `records` workload as a plain threads program.
 //
-//     lockclock run --consistency auto --nodes 8 --report FILE -- build/threads_records WORKERS LOCKS SKEW SECONDS [outside|inside]
+//     lockclock run --nodes 8 --report FILE -- build/threads_records WORKERS LOCKS SKEW SECONDS [outside|inside]
 //
 // Each mutex lies beside its record. A worker counts its sections on its stack. With `outside` it counts them in
 // the heap, beside the other workers' counts, and with `inside` it also changes one count within each section.

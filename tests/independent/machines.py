@@ -13,8 +13,7 @@ ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 BUILT = TARGET / os.environ.get("TESTED_PROFILE", "release")
 LOCKCLOCK = str(BUILT / "lockclock")
-# `auto` takes the most shortcuts, and all that it promises holds under `release` too.
-CONSISTENCY = os.environ.get("TESTED_CONSISTENCY", "auto")
+CONSISTENCY = os.environ.get("TESTED_CONSISTENCY", "release")
 DEFAULT = "default"  # in place of a consistency: the job names none
 HANG_S = 120  # not a speed limit: after this long, a wait counts as a hang
 NOWHERE = "02:00:00:00:00:99"

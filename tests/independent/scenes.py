@@ -13,7 +13,7 @@ from pathlib import Path
 
 from machines import DEFAULT, LOCKCLOCK, Violation, crash, family, send, status, wait_until
 
-CONSISTENCIES = ("auto", "entry", "release")
+CONSISTENCIES = ("release", "entry")
 LAYOUTS = {
     "one-node": ("--nodes", "1", "--copies", "1"),
     "two-nodes": ("--nodes", "2"),
@@ -45,8 +45,8 @@ SOON = ("--failure-timeout", "3s")
 GO_ON = ("--on-failure", "continue", "--failure-timeout", "2s")
 RULES = {
     "mapping_is_synced_beside_a_neighbour": Rule(options=("--workers-per-node", "2"), slow=True),
-    "hand_made_queue": Rule(("auto", "release")),
-    "first_signal_after_unlock": Rule(("auto", "release")),
+    "hand_made_queue": Rule(("release",)),
+    "first_signal_after_unlock": Rule(("release",)),
     "release_is_transitive": Rule(("release",)),
     "publication_leaves_out_held_writes": Rule(("release",), GO_ON),
     "owned_page_dies_with_its_machine": Rule(options=GO_ON, may_stop=True, says="lost"),
@@ -57,8 +57,8 @@ RULES = {
     "death_is_told_once": Rule(options=GO_ON, finishes_with=9),
     "writers_machine_dies": Rule(options=GO_ON),
     "writers_machine_dies+stop": Rule(options=("--failure-timeout", "2s"), ends=NOT_ZERO, says="rank 1|node 1"),
-    "late_first_wait_misses_nothing": Rule(("auto",), GO_ON),
-    "plain_mutex_passes_on_unlocked_writes": Rule(("auto", "release")),
+    "late_first_wait_misses_nothing": Rule(("release",), GO_ON),
+    "plain_mutex_passes_on_unlocked_writes": Rule(("release",)),
     "first_machine_dies_too": Rule(options=GO_ON),
     "two_machines_die": Rule(options=(*GO_ON, "--nodes", "5"), may_stop=True, says="lost"),
     "two_machines_die+copies": Rule(options=(*GO_ON, "--nodes", "5", "--copies", "3")),

@@ -174,7 +174,7 @@ def wrong_rumours(build, folder):
     trials = [(None, [], None), *((None, [f"boast={what}"], wanted) for what, wanted in boasts.items())]
     trials += [
         ("entry", ["ways=m"], "promise (publication|safety|changing-lock|teams)"),
-        ("auto", ["ways=l", "consistency=release"], "promise (publication|safety|teams)"),
+        ("entry", ["ways=l", "consistency=release"], "promise (publication|safety|teams)"),
     ]
     for at, (consistency, settings, wanted) in enumerate(trials):
         records = folder / str(at)
@@ -192,7 +192,7 @@ def wrong_chains(build, folder):
     trials = [
         (None, [], None),
         (None, ["trust=writes"], "promise chains"),
-        ("auto", ["trust=hearsay", "ways=hk", "opening=", "plain=8"], "promise chains"),
+        ("entry", ["trust=hearsay", "ways=hk", "opening=", "plain=8"], "promise chains"),
         ("entry", ["ways=uk", "opening=", "plain=0"], "promise chains"),
     ]
     for at, (consistency, settings, wanted) in enumerate(trials):

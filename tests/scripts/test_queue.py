@@ -4,7 +4,7 @@
     test_queue.py short|long|soak [ARGUMENTS OF `cargo nextest run`]
     test_queue.py learn
 
-The long tier has the known bugs, the older kernels, and those repeats of a suite (`auto_*`, `plain_*`) that are known to inject no fault.
+The long tier has the known bugs, the older kernels, and those repeats of a suite (`plain_*`) that are known to inject no fault.
 Everything else is in the short one. `learn` takes what the runs since its last call have measured into tests/costs.tsv.
 """
 import itertools
@@ -32,7 +32,7 @@ UNKNOWN_SLOTS = 6
 # A long job under faults waits for many processes in turn, so it needs free cores beyond those that it keeps busy.
 STORM_CORE_SECONDS = 60
 STORM_SLOTS = 4 * SLOTS_PER_CORE
-REPEAT = re.compile(r"lockclock-tests::(auto|plain)_")
+REPEAT = re.compile(r"lockclock-tests::plain_")
 # These compare the times of a job's parts, so they get the most slots.
 TIMED = "binary(=command) & test(/^profile::/)"
 ALWAYS_LONG = "binary(=scripts) & test(/^(known_bugs|kernels)::/)"

@@ -1,25 +1,21 @@
 //! A scratch directory that holds the command, its library and a test's programs.
 
-use crate::setting::{builds_are_plain, built, is_auto};
+use crate::setting::{builds_are_plain, built};
 use crate::{Finished, Running, Signal, eventually, signal};
 use std::ffi::OsStr;
 use std::io::{self, Write};
 use std::os::unix::{fs::PermissionsExt, process::CommandExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::LazyLock;
 use std::{fs, thread};
 
 /// The user and group `nobody`.
 const NOBODY: u32 = 65534;
 
-/// How a job's arguments begin. The repeat under `auto` is for those that name no consistency of their own.
-static RUN: LazyLock<&str> = LazyLock::new(|| if is_auto() { "run --consistency auto " } else { "run " });
-
-/// Whether `source` is listed as one whose `volatile` only forces plain accesses. The repeat under `auto` takes all to be.
+/// Whether `source` is listed as one whose `volatile` only forces plain accesses.
 fn has_plain_volatile(source: &Path) -> bool {
     let programs = repository().join("tests/programs");
-    is_auto() || include_str!("../programs/plain_volatile.txt").lines().any(|it| programs.join(it) == source)
+    include_str!("../programs/plain_volatile.txt").lines().any(|it| programs.join(it) == source)
 }
 
 /// The root of the source tree.
@@ -190,10 +186,9 @@ impl Sandbox {
 
     /// Starts a shell script, in which `$CC` compiles as [`Self::compile`] does.
     pub fn shell(&self, script: &str) -> Running {
-        let script = script.replace("lockclock run ", &format!("lockclock {}", *RUN));
         let marked = format!("{} cc", self.path("lockclock").display());
         let compiler = if builds_are_plain() { "cc" } else { &marked };
-        Running::start(self.command("bash").args(["-ec", &script]).env("CC", compiler))
+        Running::start(self.command("bash").args(["-ec", script]).env("CC", compiler))
     }
 
     /// The processes that are running here, by their working directory.
@@ -207,8 +202,6 @@ impl Sandbox {
     /// `lockclock` with these arguments, which are split at spaces. More can be added.
     pub fn lockclock(&self, arguments: &str) -> Command {
         let mut command = self.command(self.path("lockclock"));
-        let arguments =
-            arguments.strip_prefix("run ").map_or(arguments.to_owned(), |rest| RUN.to_string() + rest);
         command.args(arguments.split_whitespace());
         command
     }

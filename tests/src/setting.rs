@@ -9,18 +9,9 @@ pub fn built() -> PathBuf {
     target.join(env::var_os("TESTED_PROFILE").unwrap_or("quick".into()))
 }
 
-fn suite_begins_with(prefix: &str) -> bool {
-    env::current_exe().unwrap().file_name().unwrap().to_string_lossy().starts_with(prefix)
-}
-
-/// Whether this is a suite's repeat under `--consistency auto`.
-pub(crate) fn is_auto() -> bool {
-    suite_begins_with("auto_")
-}
-
 /// Whether this is a suite's repeat with programs that the plain compilers build, so that their jobs are strict.
 pub fn builds_are_plain() -> bool {
-    suite_begins_with("plain_")
+    env::current_exe().unwrap().file_name().unwrap().to_string_lossy().starts_with("plain_")
 }
 
 /// The first seed of a random test: `TEST_SEED`, which `make test` derives from the code and `make soak` draws afresh.

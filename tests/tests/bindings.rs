@@ -1,6 +1,4 @@
 //! Records that move with their locks alone still have POSIX's answer when they are lent through something else.
-//!
-//! Only the default consistency promises that, so this suite has no repeat under `auto`.
 
 use lockclock_tests::{Sandbox, Signal, eventually, signal};
 use serde_json::Value;
@@ -45,6 +43,11 @@ fn lend_by_a_mutex(sandbox: &Sandbox, options: &str) {
 #[test]
 fn threads_lend_records_in_a_job_that_stops() {
     lend_by_a_mutex(&threads(), "--on-failure stop");
+}
+
+#[test]
+fn auto_is_another_name_for_release() {
+    run(&threads(), "--consistency auto", "mutex", STRIDES[0]);
 }
 
 #[test]

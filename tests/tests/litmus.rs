@@ -58,21 +58,18 @@ macro_rules! modes {
 
 modes! {
     threads_under_release: marked_threads("--consistency release");
-    threads_under_auto: marked_threads("--consistency auto");
     threads_under_entry: marked_threads("--consistency entry");
-    threads_that_run_ahead: marked_threads("--run-ahead --consistency auto");
+    threads_that_run_ahead: marked_threads("--run-ahead");
     threads_under_restart: marked_threads(RESTART);
     threads_under_continue: marked_threads(CONTINUE);
     threads_under_continue_and_release: marked_threads(&format!("{CONTINUE} --consistency release"));
     marked_threads_in_a_strict_job: marked_threads("--strict");
     plain_threads_under_release: plain_threads("--consistency release");
-    plain_threads_under_auto: plain_threads("--consistency auto");
     plain_threads_under_entry: plain_threads("--consistency entry");
     plain_threads_under_restart: plain_threads(RESTART);
     an_openmp_team: team("--consistency release");
     an_openmp_team_under_restart: team(RESTART);
     an_openmp_team_in_a_strict_job: team("--strict");
-    ranks_under_auto: ranks("--consistency auto", "");
     ranks_under_release: ranks("--consistency release", "");
     ranks_under_entry: ranks("--consistency entry", "");
     ranks_under_restart: ranks(RESTART, "");

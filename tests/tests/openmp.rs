@@ -198,7 +198,7 @@ fn an_image_that_threads_add_to_is_right_and_is_never_released_where_unlocks_run
 #[test]
 fn locks_exclude_and_pass_on_every_write_under_any_consistency() {
     let program = Program::new("exclusion.c");
-    for consistency in ["entry", "auto", "release"] {
+    for consistency in ["entry", "release"] {
         program.compare(&format!("--consistency {consistency}"), "").success();
     }
 }
@@ -300,7 +300,7 @@ fn a_program_ends_while_its_pool_lives() {
 fn polling_a_plain_flag_with_flush_needs_a_strict_job() {
     let mut program = Program::new("pipeline.c");
     program.path = program.sandbox.compile_marked("tests/programs/openmp/pipeline.c", &["-fopenmp"]);
-    for consistency in ["entry", "auto", "release"] {
+    for consistency in ["entry", "release"] {
         program.is_stopped(
             &format!("--consistency {consistency}"),
             "",
@@ -439,7 +439,7 @@ fn an_idle_threads_handler_sees_what_main_has_stored_since_the_last_region() {
     for story in ["sent", "forwarded", "blocked_in_loop", "blocked_in_sleep", "threads_timer"] {
         program.compare("--consistency release", story).success();
     }
-    program.compare("--consistency auto", "sent").success();
+    program.compare("", "sent").success();
 }
 
 #[test]

@@ -1,6 +1,4 @@
 //! Data races that a job finds as it merges: what it names, when it stops, and what it lets pass.
-//!
-//! Only the default consistency looks for them, so this suite has no repeat under `auto`.
 
 use lockclock_tests::{Finished, Sandbox, Signal, eventually, repository, signal};
 use std::fs;

@@ -212,15 +212,15 @@ fn a_handler_that_ends_a_wait_by_quick_exit_or_exec_loses_no_store() {
 }
 
 #[test]
-fn under_auto_an_unlock_passes_on_the_store_of_a_thread_that_has_never_faulted() {
-    let job = run("bystander", "", "--ranks 2 --consistency auto", MECHANISMS[0]);
+fn an_unlock_passes_on_the_store_of_a_thread_that_has_never_faulted() {
+    let job = run("bystander", "", "--ranks 2", MECHANISMS[0]);
     assert!(job.success().starts_with("RIGHT"));
 }
 
 #[test]
-fn under_auto_a_chain_of_locks_passes_on_what_a_thread_stored_beside_a_section() {
+fn a_chain_of_locks_passes_on_what_a_thread_stored_beside_a_section() {
     for mode in ["stop", "continue"] {
-        let options = format!("--ranks 3 --consistency auto --on-failure {mode} --failure-timeout 1h");
+        let options = format!("--ranks 3 --on-failure {mode} --failure-timeout 1h");
         assert!(run("bystander_chain", "", &options, MECHANISMS[0]).success().starts_with("RIGHT"), "{mode}");
     }
 }
@@ -281,7 +281,7 @@ fn an_exit_after_part_of_a_section_is_saved_leaves_its_locks_locked() {
 #[test]
 fn a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends() {
     let case = "a_handlers_stores_are_discarded_with_the_section_that_an_exit_ends";
-    for options in ["", "--on-failure continue", "--on-failure restart", "--consistency auto"] {
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
         let options = format!("--nodes 3 --ranks 8 --link 2ms {options}");
         assert_eq!(run("lives", case, &options, MECHANISMS[0]).success(), "ok\n".repeat(8));
     }

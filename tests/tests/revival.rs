@@ -356,9 +356,7 @@ fn a_profiled_thread_comes_back_within_its_section() {
     for _ in 0..3 {
         let sandbox = Sandbox::new();
         fs::rename(sandbox.compile("tests/programs/littered.c", &["-O0"]), sandbox.path("relapses")).unwrap();
-        Play::on(sandbox, &format!("{OFTEN} --profile --consistency auto"), "")
-            .go_back_to_a_checkpoint()
-            .assert_right();
+        Play::on(sandbox, &format!("{OFTEN} --profile"), "").go_back_to_a_checkpoint().assert_right();
     }
 }
 

@@ -104,24 +104,22 @@ impl Program {
     }
 }
 
-const EVERY_CONSISTENCY: &[&str] = &["entry", "auto", "release"];
+const EVERY_CONSISTENCY: &[&str] = &["entry", "release"];
 
 #[test]
 fn threads_are_created_joined_and_detached_by_any_thread() {
-    Program::new("lifecycle.c").compare_under(&["auto"], "");
+    Program::new("lifecycle.c").compare("", "").success();
 }
 
 #[test]
 fn many_threads_live_at_once() {
-    Program::new("many.c").compare_under(&["auto"], "100");
+    Program::new("many.c").compare("", "100").success();
 }
 
 #[test]
 fn stacks_are_dealt_again_only_when_their_threads_have_ended() {
     let program = Program::new("generations.c");
-    for consistency in ["auto", "release"] {
-        program.compare(&format!("--shrunk-limits --consistency {consistency}"), "650").success();
-    }
+    program.compare("--shrunk-limits", "650").success();
     let complaint = Program::new("many.c").run("--shrunk-limits", "201").failure();
     assert!(complaint.contains("no room for its stack"), "{complaint}");
 }
@@ -181,7 +179,7 @@ fn a_flag_that_unmarked_code_sets_hands_over_settings_and_unlocked_output() {
 #[test]
 fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
     for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-Wl,-z,now"], &["-Wl,-z,norelro"]] {
-        Program::with_flags("globals.c", flags).compare_under(&["auto"], "-o value");
+        Program::with_flags("globals.c", flags).compare("", "-o value").success();
     }
 }
 
@@ -206,12 +204,12 @@ fn an_array_on_the_stack_of_main_is_lent_without_being_copied() {
 
 #[test]
 fn a_system_call_survives_the_recall_of_its_page() {
-    Program::new("recalled.c").compare_under(&["auto"], "");
+    Program::new("recalled.c").compare("", "").success();
 }
 
 #[test]
 fn the_heap_is_shared() {
-    Program::new("heap.c").compare_under(&["auto"], "");
+    Program::new("heap.c").compare("", "").success();
 }
 
 #[test]
@@ -235,12 +233,12 @@ fn memory_that_nobody_has_written_costs_none_to_read() {
 #[test]
 fn reused_blocks_hold_only_their_new_values() {
     Program::new("list.c").compare_under(EVERY_CONSISTENCY, "");
-    Program::new("queue.c").compare_under(&["auto", "release"], "");
+    Program::new("queue.c").compare("", "").success();
 }
 
 #[test]
 fn a_block_that_is_dealt_again_within_a_section_keeps_its_bytes() {
-    Program::new("churn.c").compare_under(&["auto"], "");
+    Program::new("churn.c").compare("", "").success();
 }
 
 #[test]
@@ -266,7 +264,7 @@ fn readers_share_and_writers_exclude() {
 #[test]
 fn publishing_mutexes_pass_on_unlocked_writes() {
     let program = Program::new("handoff.c");
-    program.compare_under(&["auto", "release"], "");
+    program.compare("", "").success();
     program.compare("--consistency release --on-failure continue", "polling").success();
 }
 
@@ -274,7 +272,7 @@ fn publishing_mutexes_pass_on_unlocked_writes() {
 fn plain_mutexes_pass_on_unlocked_writes() {
     let program = Program::new("handoff.c");
     for options in ["", "--run-ahead", "--workers-per-node 2 --on-failure restart", "--on-failure continue"] {
-        program.compare(&format!("--consistency auto {options}"), "polling").success();
+        program.compare(options, "polling").success();
     }
 }
 
@@ -282,7 +280,7 @@ fn plain_mutexes_pass_on_unlocked_writes() {
 fn an_inner_publishing_mutex_hands_over_what_was_written_under_an_outer_lock() {
     let program = Program::new("outer_lock.c");
     for outer in ["mutex", "reader", "writer"] {
-        program.compare_under(&["auto", "release"], outer);
+        program.compare("", outer).success();
     }
 }
 
@@ -348,7 +346,7 @@ fn mappings_are_shared_and_reach_their_files() {
     program.run("", "").success();
     let file = |name| fs::read(program.sandbox.path(name)).unwrap();
     assert!(file("unsynced.bin") == file("output.bin"));
-    program.compare_under(&["auto"], "");
+    program.compare("", "").success();
 }
 
 #[test]
@@ -429,7 +427,7 @@ fn a_mapping_that_is_unmapped_in_pieces_is_freed() {
 
 #[test]
 fn no_two_threads_have_the_same_descriptor() {
-    Program::new("descriptors.c").compare_under(&["auto"], "");
+    Program::new("descriptors.c").compare("", "").success();
 }
 
 #[test]
@@ -459,12 +457,12 @@ fn output_is_in_order_and_in_whole_lines_and_calls() {
 
 #[test]
 fn random_numbers_come_from_one_sequence() {
-    Program::new("random.c").compare_under(&["auto"], "");
+    Program::new("random.c").compare("", "").success();
 }
 
 #[test]
 fn other_programs_and_signal_handlers_run() {
-    Program::new("children.c").compare_under(&["auto"], "");
+    Program::new("children.c").compare("", "").success();
 }
 
 #[test]
@@ -497,7 +495,7 @@ fn a_handler_can_end_the_wait_that_it_interrupts() {
 #[test]
 fn a_handler_gets_its_pages_while_its_thread_waits_and_the_wait_goes_on() {
     for story in ["signal", "timed", "lock"] {
-        for options in ["", "--consistency auto", "--run-ahead", "--on-failure continue"] {
+        for options in ["", "--run-ahead", "--on-failure continue"] {
             Program::new("handler_in_wait.c").run(options, story).success();
         }
     }
@@ -535,7 +533,7 @@ fn the_cpp_library_works() {
     if !installed(&["c++"]) {
         return;
     }
-    Program::with_flags("standard.cpp", &["-std=c++17"]).compare_under(&["auto", "release"], "");
+    Program::with_flags("standard.cpp", &["-std=c++17"]).compare("", "").success();
 }
 
 #[test]
@@ -545,7 +543,7 @@ fn a_c_program_may_load_a_cpp_library() {
     }
     let program = Program::new("host.c");
     program.sandbox.compile("tests/programs/threads/plugin.cpp", &["-shared", "-fPIC"]);
-    program.compare_under(&["auto"], "./plugin");
+    program.compare("", "./plugin").success();
 }
 
 #[test]
@@ -632,7 +630,7 @@ fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
 #[test]
 fn a_section_that_spans_the_first_signal_holds_no_write_back() {
     let program = Program::new("overlap.c");
-    assert_eq!(program.compare("--consistency auto", "").stderr, "");
+    assert_eq!(program.compare("", "").stderr, "");
     assert_eq!(program.compare("--on-failure continue", "").stderr, "");
 }
 
@@ -736,7 +734,7 @@ fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
 
 #[test]
 fn a_plain_mutex_hands_over_what_its_holder_has_set_for_the_process() {
-    Program::new("steps.c").compare_under(&["auto", "release"], "");
+    Program::new("steps.c").compare("", "").success();
 }
 
 #[test]

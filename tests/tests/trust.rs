@@ -76,7 +76,9 @@ fn unknown_code_that_runs_beside_another_thread_makes_the_job_strict() {
     let sandbox = with_caller();
     for (kind, name) in KINDS {
         let scenes = ["beside-a-thread", "in-threads", "in-a-leader", "in-a-team", "in-a-handler"];
-        for (scene, consistency) in scenes.into_iter().zip(["release", "auto", "entry"].into_iter().cycle()) {
+        for (scene, consistency) in
+            scenes.into_iter().zip(["release", "release", "entry"].into_iter().cycle())
+        {
             assert_strict(
                 sandbox.run(&format!("run --consistency {consistency} -- ./caller {kind} {scene}")),
                 name,
@@ -119,9 +121,7 @@ fn a_plain_program_is_strict_and_so_is_one_with_a_plain_object() {
 fn unknown_code_that_is_loaded_in_mid_run_passes_messages_in_order() {
     let sandbox = with_plugins();
     sandbox.compile_marked("tests/programs/trust/late_load.c", &[]);
-    for options in
-        ["", "--consistency auto", "--consistency entry --workers-per-node 2", "--on-failure restart"]
-    {
+    for options in ["", "--consistency entry --workers-per-node 2", "--on-failure restart"] {
         assert_strict(sandbox.run(&format!("run --nodes 4 {options} -- ./late_load")), "libloaded.so");
     }
     assert_not_strict(sandbox.run("run --nodes 4 --strict --trust all -- ./late_load"));

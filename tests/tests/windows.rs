@@ -1,6 +1,4 @@
 //! Records that share their pages move with their own locks alone, whatever code uses them.
-//!
-//! Only the default consistency has windows, so this suite has no repeat under `auto`.
 
 use lockclock_tests::{Running, Sandbox, installed, repository};
 use serde_json::Value;

@@ -60,7 +60,7 @@ pub struct RunOptions {
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
     pub ranks: Option<u32>,
-    /// What an unlock passes on to the mutex's next holder [default: release; auto for bench]
+    /// What an unlock passes on to the mutex's next holder [default: release]
     #[arg(long, value_enum, overrides_with = "consistency")]
     pub consistency: Option<Consistency>,
     /// This executable, library or Python package hands nothing between threads by atomic loads and stores;
@@ -173,9 +173,8 @@ pub struct RunOptions {
 pub enum Consistency {
     /// Only what was written under that mutex
     Entry,
-    /// What was written under it or under none; everything, once it has met a condition variable
-    Auto,
-    /// Everything, which is plain POSIX and slower
+    /// Everything, as POSIX says. `auto` is another name for it
+    #[value(alias = "auto")]
     Release,
 }
 
@@ -284,7 +283,6 @@ impl RunOptions {
     fn consistency(&self) -> job::Consistency {
         match self.consistency {
             Some(Consistency::Entry) => job::Consistency::Entry,
-            Some(Consistency::Auto) => job::Consistency::Auto,
             Some(Consistency::Release) | None => job::Consistency::Release,
         }
     }

@@ -16,7 +16,6 @@ pub enum Mode {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Consistency {
     Entry,
-    Auto,
     Release,
 }
 
@@ -50,11 +49,7 @@ impl Job {
         if mode == Mode::Continue && is_openmp || mode == Mode::Restart && !dice.allows(Feature::Restart) {
             mode = Mode::Stop;
         }
-        let consistency = match dice.below(5) {
-            0 => Consistency::Entry,
-            1 => Consistency::Release,
-            _ => Consistency::Auto,
-        };
+        let consistency = if dice.below(5) == 0 { Consistency::Entry } else { Consistency::Release };
         let (hosts, nodes_per_host) =
             dice.pick(&[(2, 1), (3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (2, 2), (3, 2)]);
         let workers_per_node = dice.pick(&[1, 1, 2, 2, 2, 3, 4]);
@@ -125,7 +120,6 @@ impl Display for Job {
         })?;
         out.write_str(match self.consistency {
             Consistency::Entry => " --consistency entry",
-            Consistency::Auto => " --consistency auto",
             Consistency::Release => "",
         })?;
         self.others.iter().try_for_each(|option| write!(out, " {option}"))

@@ -78,8 +78,6 @@ enum Feature {
     Free,
     /// Barriers of only some threads
     Teams,
-    /// Unlocked writes that a plain mutex passes on
-    PlainHandOver,
     /// Flags that are stored and loaded
     AtomicStores,
     DynamicLoops,

@@ -127,7 +127,7 @@ fn steps_that_are_shorter_than_a_round_trip() {
 
 #[test]
 fn frees_that_every_machine_must_hear_of() {
-    let (job, row) = run_planted("frees", "--link 5ms --run-ahead --consistency auto", "discard");
+    let (job, row) = run_planted("frees", "--link 5ms --run-ahead", "discard");
     job.assert_found(&row, &["faults_s"], 0.5, "allocate it once");
 }
 

@@ -58,9 +58,9 @@ fn elsewhere_an_exit_then_leaves_its_lock_locked() {
 }
 
 #[test]
-fn under_auto_or_continue_closing_a_log_saves_nothing_even_after_a_kernels_lock() {
+fn under_entry_or_continue_closing_a_log_saves_nothing_even_after_a_kernels_lock() {
     let case = "do_not_make_closing_a_log_a_publication";
-    for options in ["--nodes 2 --ranks 2 --consistency auto", &format!("{JOB} {}", MODES[1])] {
+    for options in ["--nodes 2 --ranks 2 --consistency entry", &format!("{JOB} {}", MODES[1])] {
         for mechanism in MECHANISMS {
             assert_eq!(run("kernel_locks", case, options, mechanism).success(), "ok\nok\n", "{options}");
         }

@@ -3,7 +3,7 @@
 use super::{MECHANISMS, run};
 use lockclock_tests::{Running, Sandbox, Signal, signal};
 
-const MODES: [&str; 3] = ["stop", "stop --consistency auto", "continue --failure-timeout 1h"];
+const MODES: [&str; 2] = ["stop", "continue --failure-timeout 1h"];
 
 #[test]
 fn if_another_thread_had_asked_for_that() {

@@ -5,7 +5,7 @@ use super::{MECHANISMS, run};
 #[test]
 fn a_buffer_that_passes_from_lock_to_lock_fills_no_node() {
     let case = "a_buffer_that_passes_from_lock_to_lock_fills_no_node";
-    assert_eq!(run("many_locks", case, "--ranks 2 --consistency auto", MECHANISMS[0]).success(), "ok\nok\n");
+    assert_eq!(run("many_locks", case, "--ranks 2", MECHANISMS[0]).success(), "ok\nok\n");
 }
 
 #[test]
@@ -24,7 +24,7 @@ fn a_sleeper_catches_up_with_one_record() {
         let job = run(
             "sleeper",
             "catches_up_with_one_record 1001",
-            "--nodes 4 --ranks 4 --consistency auto",
+            "--nodes 4 --ranks 4 --consistency entry",
             mechanism,
         );
         assert_eq!(job.success(), "ok\n".repeat(4), "under {mechanism}");

@@ -2,8 +2,8 @@
 
 use super::{MECHANISMS, run};
 
-const MODES: [&str; 4] =
-    ["", "--consistency auto", "--on-failure continue", "--on-failure continue --consistency auto"];
+/// Each comes twice, for the two mechanisms.
+const MODES: [&str; 4] = ["", "", "--on-failure continue", "--on-failure continue"];
 
 fn passes_under(modes: &[&str], case: &str, ranks: usize) {
     for (mode, mechanism) in modes.iter().zip(MECHANISMS.iter().cycle()) {
@@ -25,7 +25,6 @@ fn is_stopped(case: &str, reason: &str) {
 fn by_default_a_buffer_that_has_changed_its_lock_can_be_cleared() {
     let sandbox = lockclock_tests::Sandbox::new();
     sandbox.compile_ranks("tests/programs/ranks/waiting_threads.c");
-    // In this form the repeat under `auto` gives it no consistency.
     let mut command = sandbox.lockclock("run");
     command.args([
         "--ranks=3",

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[test]
 fn every_locked_instruction_leaves_what_the_processor_would() {
     for flags in [&[][..], &["-no-pie", "-fno-pie"]] {
-        Program::with_flags("atomics/instructions.c", flags).compare_under(&["auto"], "");
+        Program::with_flags("atomics/instructions.c", flags).compare("", "").success();
     }
 }
 
@@ -81,7 +81,7 @@ fn no_ticket_is_drawn_twice_when_a_machine_dies() {
 fn atomics_work_in_a_library_that_threads_load() {
     let program = Program::new("atomics/host.c");
     program.sandbox.compile("tests/programs/threads/atomics/counter.c", &["-shared", "-fPIC"]);
-    program.compare_under(&["auto"], "./counter");
+    program.compare("", "./counter").success();
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn shared_pointers_promises_and_latches_work() {
     }
     let program = Program::with_flags("atomics/standard.cpp", &["-std=c++20"]);
     for part in ["shared-pointers", "promises", "latches", "waits", "stop-tokens", "atomic-pointers"] {
-        program.compare_under(&["auto", "release"], part);
+        program.compare("", part).success();
     }
 }
 
@@ -137,10 +137,10 @@ fn rusts_own_threads_locks_and_channels_work() {
 #[test]
 fn atomics_are_found_in_code_without_unwind_tables() {
     const NO_TABLES: &str = "-fno-asynchronous-unwind-tables";
-    Program::with_flags("atomics/c11.c", &["-latomic", NO_TABLES]).compare_under(&["auto"], "counting");
+    Program::with_flags("atomics/c11.c", &["-latomic", NO_TABLES]).compare("", "counting").success();
     let program = Program::new("atomics/host.c");
     program.sandbox.compile("tests/programs/threads/atomics/counter.c", &["-shared", "-fPIC", NO_TABLES]);
-    program.compare_under(&["auto"], "./counter");
+    program.compare("", "./counter").success();
 }
 
 #[test]
@@ -234,7 +234,7 @@ fn a_store_that_a_fence_follows_within_a_section_is_whole_and_seen_at_once() {
 
 #[test]
 fn a_locked_instruction_on_the_stack_is_a_fence() {
-    Program::new("atomics/other_fences.c").compare_under(&["release", "auto"], "");
+    Program::new("atomics/other_fences.c").compare("", "").success();
 }
 
 #[test]

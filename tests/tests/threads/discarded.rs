@@ -7,10 +7,7 @@ const OUTLIVED: &str = "--on-failure continue --failure-timeout 1h";
 
 fn prints_as_natively(story: &str, native_story: &str) {
     let expected = Program::new("libc_in_section.c").run_natively(native_story).success();
-    for consistency in ["auto", "release"] {
-        let options = format!("{OUTLIVED} --consistency {consistency}");
-        assert_eq!(Program::new("libc_in_section.c").run(&options, story).success(), expected);
-    }
+    assert_eq!(Program::new("libc_in_section.c").run(OUTLIVED, story).success(), expected);
 }
 
 #[test]

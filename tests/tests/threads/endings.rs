@@ -51,7 +51,7 @@ impl Program {
 fn every_ending_leaves_every_threads_stores_in_a_mapped_file() {
     let program = Program::new("last_words.c");
     program.agrees_at_every_ending("", "mapped");
-    for options in ["--consistency auto", "--on-failure continue", "--on-failure restart"] {
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
         program.agrees(options, &["mapped exit", "mapped _exit"]);
     }
     program.agrees("", &["linked"]);
@@ -97,7 +97,7 @@ fn exit_neither_repeats_nor_tears_the_lines_that_threads_are_still_writing() {
 #[test]
 fn what_another_threads_exit_flushes_comes_after_the_stores_to_a_mapping() {
     let program = Program::new("last_words.c");
-    for options in ["", "--consistency auto", "--on-failure continue", "--on-failure restart"] {
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
         program.agrees(options, &["header exit"]);
     }
 }
@@ -105,7 +105,7 @@ fn what_another_threads_exit_flushes_comes_after_the_stores_to_a_mapping() {
 #[test]
 fn what_a_thread_at_a_barrier_has_buffered_comes_after_its_stores_to_a_mapping() {
     let program = Program::new("last_words.c");
-    for options in ["", "--consistency auto", "--on-failure continue", "--on-failure restart"] {
+    for options in ["", "--on-failure continue", "--on-failure restart"] {
         program.agrees(options, &["at-barrier"]);
     }
 }
@@ -231,13 +231,13 @@ fn another_threads_atomic_cuts_no_transfer_short() {
 #[test]
 fn what_a_thread_has_flushed_is_in_the_file_behind_its_output() {
     let program = Program::new("heirs.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["flushed"]));
+    program.agrees("", &["flushed"]);
 }
 
 #[test]
 fn the_lock_of_an_open_file_guards_memory() {
     let program = Program::new("heirs.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["counted"]));
+    program.agrees("", &["counted"]);
 }
 
 #[test]
@@ -351,7 +351,7 @@ fn a_full_disk_fails_the_calls_that_it_fails_natively() {
 #[test]
 fn threads_that_take_turns_print_one_line_in_order() {
     let program = Program::new("one_stream.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["turns"]));
+    program.agrees("", &["turns"]);
 }
 
 #[test]
@@ -391,9 +391,7 @@ fn a_call_on_another_threads_descriptor_has_its_callers_directory_and_mask() {
 #[test]
 fn the_lock_of_a_stream_guards_memory() {
     let program = Program::new("one_stream.c");
-    ["", "--consistency auto"]
-        .iter()
-        .for_each(|options| program.agrees(options, &["locked", "locked-output"]));
+    program.agrees("", &["locked", "locked-output"]);
 }
 
 #[test]
@@ -405,7 +403,7 @@ fn record_locks_are_the_whole_programs() {
 #[test]
 fn a_file_has_every_saved_store_once_it_is_synced() {
     let program = Program::new("mapped_rule.c");
-    for options in ["", "--consistency auto", "--on-failure continue"] {
+    for options in ["", "--on-failure continue"] {
         program.agrees(options, &["msync", "fsync"]);
     }
 }
@@ -414,21 +412,19 @@ fn a_file_has_every_saved_store_once_it_is_synced() {
 fn a_mapping_shows_whatever_has_changed_its_file() {
     let program = Program::new("mapped_rule.c");
     program.agrees("", &["in-sections", "placed", "outside", "overlapping", "emptied", "appended"]);
-    program.agrees("--consistency auto", &["in-sections", "written"]);
+    program.agrees("", &["in-sections", "written"]);
 }
 
 #[test]
 fn a_mapping_agrees_with_threads_that_write_one_descriptor_at_once() {
     let program = Program::new("mapped_in_step.c");
-    for options in ["", "--consistency auto"] {
-        program.agrees(options, &["appends", "pwrite-appends", "writes"]);
-    }
+    program.agrees("", &["appends", "pwrite-appends", "writes"]);
 }
 
 #[test]
 fn threads_that_read_one_descriptor_at_once_find_the_stores_to_its_mapping() {
     let program = Program::new("mapped_in_step.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["reads"]));
+    program.agrees("", &["reads"]);
 }
 
 #[test]
@@ -464,13 +460,13 @@ fn a_private_mapping_shows_writes_to_its_file_until_it_may_be_stored_to() {
 #[test]
 fn a_program_and_its_running_child_take_turns_at_a_mapping() {
     let program = Program::new("mapped_in_step.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["pipes", "semaphores"]));
+    program.agrees("", &["pipes", "semaphores"]);
 }
 
 #[test]
 fn a_thread_takes_turns_at_a_mapping_with_a_shell_that_another_has_started() {
     let program = Program::new("mapped_in_step.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["popen", "system"]));
+    program.agrees("", &["popen", "system"]);
 }
 
 #[test]
@@ -481,7 +477,7 @@ fn a_program_and_another_that_is_not_its_child_take_turns_by_locking_a_mapped_fi
         "until [ -d out/begun ]; do sleep 0.01; done; cd out; {stranger}; \
          until [ -d again ]; do sleep 0.01; done; rmdir added; {stranger}; mkdir over"
     );
-    for options in ["", "--consistency auto", "--on-failure continue --failure-timeout 1h"] {
+    for options in ["", "--on-failure continue --failure-timeout 1h"] {
         let job = format!("./lockclock run --nodes 3 {options} -- ./mapped_in_step stranger");
         let both = program.sandbox.shell(&format!("rm -rf out; ({strangers}) & {job} && wait"));
         assert_eq!(both.finish().success(), "11\n41\n", "{options}");
@@ -491,9 +487,7 @@ fn a_program_and_another_that_is_not_its_child_take_turns_by_locking_a_mapped_fi
 #[test]
 fn a_large_mapping_is_kept_in_step_with_a_child_that_stores_to_it_too() {
     let program = Program::new("mapped_in_step.c");
-    ["", "--consistency auto"]
-        .iter()
-        .for_each(|options| program.agrees(options, &["large-pipes", "large-object"]));
+    program.agrees("", &["large-pipes", "large-object"]);
 }
 
 #[test]
@@ -514,7 +508,7 @@ fn a_mapping_for_reading_follows_a_rename_in_a_job_that_restarts() {
 #[test]
 fn a_mapping_shows_what_a_thread_prints_to_its_file() {
     let program = Program::new("mapped_in_step.c");
-    ["", "--consistency auto"].iter().for_each(|options| program.agrees(options, &["printed"]));
+    program.agrees("", &["printed"]);
 }
 
 #[test]
@@ -563,7 +557,7 @@ fn mremap_keeps_mappings_that_share_stores_together() {
 #[test]
 fn a_shared_mapping_grows_with_its_file_by_mremap() {
     let program = Program::new("mapped_in_step.c");
-    for options in ["", "--consistency auto", "--on-failure restart"] {
+    for options in ["", "--on-failure restart"] {
         program.agrees(options, &["extended", "extended-reading"]);
     }
 }
@@ -635,7 +629,7 @@ fn random_calls_on_files_have_their_native_results_at_every_ending() {
     let chosen = std::env::var("RANDOM_FILES").unwrap_or("0,12".into());
     let (first, count) = chosen.split_once(',').unwrap();
     let (first, count): (usize, usize) = (first.parse().unwrap(), count.parse().unwrap());
-    let modes = ["", "--run-ahead --consistency auto", "--on-failure restart", "--on-failure continue"];
+    let modes = ["", "--run-ahead", "--on-failure restart", "--on-failure continue"];
     std::thread::scope(|scope| {
         for (index, options) in modes.into_iter().enumerate() {
             scope.spawn(move || {

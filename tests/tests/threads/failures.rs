@@ -206,10 +206,8 @@ fn a_section_that_creates_the_first_thread_takes_only_its_own_stores_to_the_stac
 }
 
 fn hands_over(story: &str) {
-    for consistency in ["auto", "release"] {
-        let options = format!("--on-failure continue --failure-timeout 1h --consistency {consistency}");
-        Program::new("handing_over.c").compare(&options, story).success();
-    }
+    let options = "--on-failure continue --failure-timeout 1h";
+    Program::new("handing_over.c").compare(options, story).success();
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn an_asynchronous_fortran_unit_stops_the_job() {
 #[test]
 fn a_file_stream_of_the_cxx_library_works_from_any_thread() {
     if installed(&["c++"]) {
-        Program::new("any_fstream.cpp").compare_under(&["auto", "release"], "");
+        Program::new("any_fstream.cpp").compare("", "").success();
     }
 }
 

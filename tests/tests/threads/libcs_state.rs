@@ -25,64 +25,64 @@ fn with_library_and_flags(source: &str, flags: &[&str]) -> Program {
 
 #[test]
 fn a_change_of_user_works_once_a_stack_is_shared() {
-    program().compare_under(&["auto", "release"], "ids");
+    program().compare("", "ids").success();
 }
 
 #[test]
 fn threads_that_draw_at_once_draw_the_first_numbers_of_the_sequence() {
-    program().compare_under(&["auto", "release"], "draws");
+    program().compare("", "draws").success();
 }
 
 #[test]
 fn a_coroutine_can_move_to_another_thread() {
-    program().compare_under(&["auto", "release"], "coroutines");
+    program().compare("", "coroutines").success();
 }
 
 #[test]
 fn what_libc_allocates_for_the_program_can_be_handed_on() {
-    program().compare_under(&["auto", "release"], "results");
+    program().compare("", "results").success();
 }
 
 #[test]
 fn any_thread_can_go_on_with_a_conversion() {
-    program().compare_under(&["auto", "release"], "conversions");
+    program().compare("", "conversions").success();
 }
 
 #[test]
 fn a_locale_outlives_its_thread_and_works_in_all() {
-    program().compare_under(&["auto", "release"], "locales");
+    program().compare("", "locales").success();
 }
 
 #[test]
 fn what_one_thread_registers_with_libc_holds_for_all() {
-    program().compare_under(&["auto", "release"], "registrations");
+    program().compare("", "registrations").success();
 }
 
 #[test]
 fn threads_can_take_turns_at_getopt() {
     let program = Program::new("options.c");
-    program.compare_under(&["auto", "release"], "long");
+    program.compare("", "long").success();
     program.compare("", "").success();
 }
 
 #[test]
 fn what_a_thread_sets_is_not_undone_by_what_its_creator_had_set() {
-    Program::new("first_changes.c").compare_under(&["auto", "release"], "");
+    Program::new("first_changes.c").compare("", "").success();
 }
 
 #[test]
 fn every_threads_fork_runs_the_programs_handlers() {
-    program().compare_under(&["auto", "release"], "fork_handlers");
+    program().compare("", "fork_handlers").success();
 }
 
 #[test]
 fn the_affinity_format_knows_the_team() {
-    program().compare_under(&["auto", "release"], "affinity");
+    program().compare("", "affinity").success();
 }
 
 #[test]
 fn cxx_locales_hold_for_every_thread() {
-    Program::new("locales.cpp").compare_under(&["auto", "release"], "");
+    Program::new("locales.cpp").compare("", "").success();
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn a_child_has_its_parents_keys_generators_and_initialisations() {
 
 #[test]
 fn a_futex_wake_counts_whom_it_has_woken() {
-    program().compare_under(&["auto", "release"], "futex_wakes");
+    program().compare("", "futex_wakes").success();
 }
 
 #[test]
@@ -187,7 +187,7 @@ fn a_timer_that_is_left_to_main_brings_its_handler() {
 
 #[test]
 fn a_signal_reaches_an_idle_thread_while_main_waits_for_input() {
-    Program::new("signal_sources.c").compare_under(&["auto", "release"], "self_pipe");
+    Program::new("signal_sources.c").compare("", "self_pipe").success();
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn a_timer_that_main_has_blocked_keeps_ticking_in_another_thread() {
 
 #[test]
 fn threads_know_each_others_numbers_names_and_stacks() {
-    program().compare_under(&["auto", "release"], "identities");
+    program().compare("", "identities").success();
 }
 
 #[test]
@@ -215,19 +215,19 @@ fn wrappers_of_malloc_may_count_in_a_global_and_keep_a_header() {
     for flags in
         [&["-fno-builtin"][..], &["-fno-builtin", "-DLOCKED"], &["-fno-builtin", "-no-pie", "-fno-pie"]]
     {
-        Program::with_flags("tracked_malloc.c", flags).compare_under(&["auto", "release"], "");
+        Program::with_flags("tracked_malloc.c", flags).compare("", "").success();
     }
 }
 
 #[test]
 fn the_loader_starts_a_deputy_without_the_executables_stub_for_calloc() {
-    Program::with_flags("stubbed_calloc.c", &["-no-pie", "-fno-pie"]).compare_under(&["auto", "release"], "");
+    Program::with_flags("stubbed_calloc.c", &["-no-pie", "-fno-pie"]).compare("", "").success();
 }
 
 #[test]
 fn wrappers_of_malloc_may_list_their_blocks_and_libcs() {
     let program = Program::with_flags("listed_malloc.c", &["-fno-builtin"]);
-    program.compare_under(&["auto", "release"], "");
+    program.compare("", "").success();
     Program::with_flags("listed_malloc.c", &["-fno-builtin", "-DARGZ"]).compare("", "").success();
 }
 
@@ -253,18 +253,18 @@ fn a_program_with_a_sanitizer_of_memory_or_threads_is_refused() {
 #[test]
 fn a_child_may_make_a_thread_before_exec_but_not_wait_for_it() {
     let program = Program::new("before_exec.c");
-    program.compare_under(&["auto", "release"], "helper");
+    program.compare("", "helper").success();
     program.is_stopped("awaited_helper", "its child waited for something");
 }
 
 #[test]
 fn a_child_can_use_a_locale_that_its_thread_never_has() {
-    Program::new("before_exec.c").compare_under(&["auto", "release"], "locale");
+    Program::new("before_exec.c").compare("", "locale").success();
 }
 
 #[test]
 fn a_child_can_have_libc_read_its_files() {
-    Program::new("before_exec.c").compare_under(&["auto", "release"], "reads");
+    Program::new("before_exec.c").compare("", "reads").success();
 }
 
 #[test]
@@ -278,13 +278,13 @@ fn a_program_that_polls_knows_its_place_in_standard_output() {
 
 #[test]
 fn a_child_can_use_locks_whose_memory_was_not_cleared() {
-    Program::new("before_exec.c").compare_under(&["auto", "release"], "locks");
+    Program::new("before_exec.c").compare("", "locks").success();
 }
 
 #[test]
 fn a_child_inherits_the_files_of_every_thread() {
     let program = Program::new("before_exec.c");
-    program.compare_under(&["auto", "release"], "files");
+    program.compare("", "files").success();
     program.is_stopped("pipe", "could not inherit");
 }
 
@@ -296,13 +296,12 @@ fn a_pattern_that_is_to_be_machine_code_works_in_every_thread() {
 
 #[test]
 fn a_file_may_have_code_after_its_variables() {
-    with_library_and_flags("split_code.c", &["-Wl,--section-start=.hot=0x200000"])
-        .compare_under(&["auto", "release"], "");
+    with_library_and_flags("split_code.c", &["-Wl,--section-start=.hot=0x200000"]).compare("", "").success();
 }
 
 #[test]
 fn a_call_that_prints_to_a_full_disk_fails() {
-    Program::new("full_output.c").compare_under(&["auto", "release"], "");
+    Program::new("full_output.c").compare("", "").success();
 }
 
 #[test]
@@ -415,7 +414,7 @@ fn the_step_of_lcong48_holds_for_a_state_of_any_threads_own() {
 
 #[test]
 fn the_words_of_a_standard_stream_are_the_whole_programs() {
-    Program::new("stream_words.cpp").compare_under(&["auto", "release"], "");
+    Program::new("stream_words.cpp").compare("", "").success();
 }
 
 #[test]

@@ -3,12 +3,8 @@
 use super::Program;
 use lockclock_tests::{Sandbox, repository};
 
-const MODES: [&str; 4] = [
-    "--on-failure stop",
-    "--on-failure stop --consistency auto",
-    "--on-failure restart",
-    "--on-failure continue --failure-timeout 1h",
-];
+const MODES: [&str; 3] =
+    ["--on-failure stop", "--on-failure restart", "--on-failure continue --failure-timeout 1h"];
 
 fn agree_in_every_mode(source: &str, stories: &[&str]) {
     let program = Program::new(source);
@@ -33,7 +29,7 @@ fn threads_read_a_mapped_file_that_they_cannot_open() {
 fn a_mapping_for_reading_shows_each_thread_what_the_others_write() {
     agree_in_every_mode("mapped_views.c", &["written", "written removed"]);
     let program = Program::new("mapped_views.c");
-    MODES[..2].iter().for_each(|mode| program.agrees(mode, &["written vast,removed"]));
+    program.agrees(MODES[0], &["written vast,removed"]);
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn an_array_that_grows_in_small_steps_is_seldom_copied() {
 
 #[test]
 fn a_signal_with_no_mutex_held_passes_on_what_came_before_it() {
-    Program::new("memory/flag_and_signal.c").compare_under(&["auto", "release"], "");
+    Program::new("memory/flag_and_signal.c").compare("", "").success();
 }
 
 #[test]
@@ -36,19 +36,19 @@ fn a_local_static_that_is_built_in_a_section_passes_on_what_came_before_it() {
     }
     let program = Program::new("memory/service.cpp");
     for story in ["mutex", "nested"] {
-        program.compare_under(&["release"], story);
+        program.compare("", story).success();
         program.compare(CONTINUE, story).success();
     }
 }
 
-/// Compares a program with its native run under `auto`, unless the options name another consistency.
+/// Compares a program with its native run.
 #[track_caller]
 fn is_right(source: &str, jobs: &[&str], arguments: &str) {
     let Program { sandbox, name } = Program::new(&format!("memory/{source}"));
     let finish = |mut command: Command| Running::start(command.args(arguments.split_whitespace())).finish();
     let native = finish(sandbox.command(sandbox.path(&name))).success();
     for options in jobs {
-        let job = finish(sandbox.lockclock(&format!("run --consistency auto {options} -- ./{name}")));
+        let job = finish(sandbox.lockclock(&format!("run {options} -- ./{name}")));
         assert_eq!(job.success(), native, "{options}");
     }
 }
@@ -147,7 +147,7 @@ fn a_reader_sees_what_a_writer_found_that_an_earlier_reader_had_written() {
 fn reading_ahead_towards_address_zero_disturbs_no_barrier() {
     let Program { sandbox, .. } = Program::with_flags("memory/backward_teams.c", &["-no-pie", "-fno-pie"]);
     for _ in 0..4 {
-        let job = sandbox.run("run --nodes 2 --workers-per-node 2 --consistency auto -- ./backward_teams");
+        let job = sandbox.run("run --nodes 2 --workers-per-node 2 -- ./backward_teams");
         assert_eq!(job.success(), "999000\n");
     }
 }

@@ -62,7 +62,7 @@ fn a_signal_that_is_put_off_is_not_lost_to_a_thread_that_stays_in_its_wait() {
 #[test]
 fn what_a_handler_stores_in_a_sleeping_thread_is_seen() {
     let program = Program::new("passed_on.c");
-    program.compare_under(&["auto", "release"], "put_off_in_sleep");
+    program.compare("", "put_off_in_sleep").success();
     program.compare("", "sleeper").success();
 }
 
@@ -107,12 +107,9 @@ fn a_handler_can_signal_another_thread_while_its_own_is_at_a_barrier() {
 #[test]
 fn barriers_that_handlers_adjourn_are_passed_once_and_in_step() {
     let program = Program::new("adjourned.c");
-    for options in [
-        "--consistency release",
-        "--consistency auto",
-        "--consistency auto --workers-per-node 6",
-        "--on-failure restart --checkpoint-every 200ms",
-    ] {
+    for options in
+        ["--consistency release", "--workers-per-node 6", "--on-failure restart --checkpoint-every 200ms"]
+    {
         program.compare(options, "meetings 5000").success();
     }
 }
@@ -121,7 +118,7 @@ fn barriers_that_handlers_adjourn_are_passed_once_and_in_step() {
 fn a_signal_that_its_thread_blocks_for_good_reaches_a_main_that_waits() {
     let program = Program::new("passed_on.c");
     for story in ["blocked_beside_read", "blocked_beside_join"] {
-        program.compare_under(&["auto", "release"], story);
+        program.compare("", story).success();
     }
 }
 
@@ -137,7 +134,7 @@ fn a_repeating_timer_that_has_just_run_out_can_be_moved_to_another_thread() {
 
 #[test]
 fn code_after_a_jump_out_of_a_handler_is_ordinary_code() {
-    Program::new("ordinary_handlers.c").compare_under(&["auto", "release"], "jumped");
+    Program::new("ordinary_handlers.c").compare("", "jumped").success();
 }
 
 #[test]
@@ -170,7 +167,7 @@ fn a_handler_that_spins_sees_and_is_seen_above_a_read_of_another_threads_pipe() 
 fn a_condition_wait_that_is_woken_beneath_a_handler_leaves_the_mutex_free() {
     let program = Program::new("ordinary_handlers.c");
     for story in ["woken_after_post", "woken_first"] {
-        program.compare_under(&["auto", "release"], story);
+        program.compare("", story).success();
     }
 }
 
@@ -211,8 +208,8 @@ fn a_handler_that_forks_repeats_no_line() {
 #[test]
 fn a_limit_on_processor_time_counts_the_other_threads() {
     let program = Program::new("time_limit.c");
-    program.compare_under(&["auto", "release"], "");
-    program.compare_under(&["auto", "release"], "repeat");
+    program.compare("", "").success();
+    program.compare("", "repeat").success();
     program.is_stopped("create", "CLOCK_PROCESS_CPUTIME_ID");
 }
 

@@ -47,15 +47,12 @@ fn choose_mutexes(dice: &mut Dice, job: &Job) -> Vec<Mutex> {
     // Under `restart`, changing a file would make the job spend its time on being able to put it back.
     let plain =
         if job.mode != Mode::Restart && dice.percent(50) { Waiting::Prompted } else { Waiting::Polled };
-    let passes_unlocked = dice.allows(Feature::PlainHandOver);
     let (count, signalled) = (dice.pick(&[2, 4, 8, 20]), dice.pick(&[0, 0, 25, 100]));
     let mutex = |_| {
         let waiting = if dice.percent(signalled) { Waiting::Signalled } else { plain };
         let passes = match job.consistency {
             Consistency::Release => Passes::Everything,
-            Consistency::Auto if waiting == Waiting::Signalled => Passes::Everything,
-            Consistency::Auto if passes_unlocked => Passes::UnlockedWrites,
-            Consistency::Auto | Consistency::Entry => Passes::Nothing,
+            Consistency::Entry => Passes::Nothing,
         };
         Mutex { waiting, passes }
     };

@@ -13,7 +13,6 @@ pub type Field = usize;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Passes {
     Nothing,
-    UnlockedWrites,
     Everything,
 }
 
@@ -156,10 +155,8 @@ impl Model {
 
     pub fn unlock(&mut self, thread: Thread, lock: Lock, passes: Passes) {
         let (holder, state) = (&mut self.threads[thread], &self.locks[lock]);
-        if passes != Passes::Nothing {
-            holder.past.published.union_with(&holder.unlocked_writes);
-        }
         if passes == Passes::Everything {
+            holder.past.published.union_with(&holder.unlocked_writes);
             if !self.outlives_workers {
                 holder.past.published.extend(holder.open_writes.difference(&state.bound));
             }
@@ -259,8 +256,8 @@ mod tests {
     fn a_mutex_passes_on_what_its_consistency_says() {
         assert!(handed_over(Some(0), Passes::Nothing).may_read(2, 0));
         assert!(!handed_over(None, Passes::Nothing).may_read(2, 0));
-        assert!(handed_over(None, Passes::UnlockedWrites).may_read(2, 0));
-        assert!(!handed_over(Some(1), Passes::UnlockedWrites).may_read(2, 0));
+        assert!(handed_over(None, Passes::Everything).may_read(2, 0));
+        assert!(!handed_over(Some(1), Passes::Nothing).may_read(2, 0));
         assert!(handed_over(Some(1), Passes::Everything).may_read(2, 0));
     }
 

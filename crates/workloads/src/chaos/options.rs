@@ -66,8 +66,6 @@ impl Chaos {
         let mut arguments: Vec<OsString> = vec!["--on-failure=continue".into(), "--failure-timeout".into()];
         arguments.push(timeout.into());
         arguments.push(format!("--workers-per-node={}", self.workers_per_node).into());
-        // The recording ranks check the promises of this model, unless the options that follow name another.
-        arguments.extend(self.threads.is_none().then(|| "--consistency=auto".into()));
         arguments.extend_from_slice(&self.run_options);
         arguments.extend((run > 0).then(|| "--resume".into()));
         let (seed, run) = (seed.to_string(), run.to_string());

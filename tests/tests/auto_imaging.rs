@@ -1,1 +1,0 @@
-imaging.rs

@@ -1,1 +1,0 @@
-openmp.rs
