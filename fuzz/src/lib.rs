@@ -45,7 +45,7 @@ fn job(mode: Mode) -> Job {
         count_main: true,
         copies: 2,
         mode,
-        consistency: Consistency::Auto,
+        consistency: Consistency::Release,
         regime: OnFailure::Continue.into(),
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 30,

@@ -644,7 +644,7 @@ mod tests {
             count_main: true,
             copies: 1,
             mode: Mode::Ranks(1),
-            consistency: Consistency::Auto,
+            consistency: Consistency::Release,
             regime: OnFailure::Stop.into(),
             failure_timeout: Duration::from_secs(1),
             memory: 1 << 30,

@@ -86,8 +86,6 @@ pub enum Bug {
     SavedPageNotPinned,
     /// An owned page keeps its twin when its last sharer dies.
     TwinOutlivesItsSharers,
-    /// A release on other pages makes a worker forget that a publishing mutex has handed it data.
-    HandoverEndsUnwritten,
     /// A node's witness may be on its own machine, or on one that shares no shard with it.
     AnyWitnessWillDo,
     /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.
@@ -466,6 +464,4 @@ pub enum Bug {
     GivenUpPagesForgotten,
     /// A worker that is brought back takes all its locks before it stores again what it had written.
     RedoneUnderAllLocks,
-    /// It has forgotten the mutex that it had just unlocked, which its signal then does not make a publishing one.
-    LastUnlockForgotten,
 }

@@ -13,7 +13,7 @@ pub fn job(machines: u16, nodes_per_host: u16, copies: u8) -> Job {
         count_main: true,
         copies,
         mode: Mode::Ranks(1),
-        consistency: Consistency::Auto,
+        consistency: Consistency::Release,
         regime: OnFailure::Continue.into(),
         failure_timeout: TIMEOUT,
         memory: 1 << 30,

@@ -228,13 +228,12 @@ impl Cache {
         std::mem::replace(self.recent(address), mark) == mark
     }
 
-    /// Has the next unlock pass on what a used block holds. Under `release` it passes on everything, and under `auto` all
-    /// that was written outside sections.
+    /// Has the next unlock pass on what a used block holds. Under `release` it passes on everything, but for an open section's
+    /// bytes in a job that outlives its workers.
     fn renew(&mut self, Range { start, end }: Range<usize>) {
         let job = &runtime::welcome().job;
         let is_passed_on = match job.consistency {
-            Consistency::Release if !job.outlives_workers() => true,
-            Consistency::Release | Consistency::Auto => self.held().is_empty(),
+            Consistency::Release => !job.outlives_workers() || self.held().is_empty(),
             Consistency::Entry => false,
         };
         if !is_passed_on {

@@ -3,7 +3,7 @@
 use super::inherited::by_libc;
 use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock, refuses_stranger};
 use super::stalled::{self, Kind};
-use super::{any_lock, is_shared, name_of};
+use super::{is_shared, name_of};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
 use crate::base::patience::{Patience, deadline};
@@ -42,7 +42,6 @@ unsafe fn await_signal(cond: Address, mutex: Mutex, deadline: Option<Deadline>) 
     if is_shared(mutex) && refuses_stranger(LockId(name_of(mutex))) {
         return libc::EPERM;
     } else if is_shared(mutex) {
-        any_lock::before_using(cond);
         let lock = LockId(name_of(mutex));
         return match wait(lock, true) {
             libc::EPERM => libc::EPERM,
@@ -67,7 +66,6 @@ unsafe fn await_signal(cond: Address, mutex: Mutex, deadline: Option<Deadline>) 
 }
 
 fn signal(cond: Address, all: bool) -> c_int {
-    any_lock::before_using(cond);
     status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
 }
 

@@ -1,6 +1,5 @@
 //! Mutexes, condition variables and their kin, where they lie in shared memory. Ranks use them as threads do.
 
-mod any_lock;
 mod barrier;
 mod c11;
 mod cond;

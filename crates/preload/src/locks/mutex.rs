@@ -5,7 +5,7 @@
 
 use super::inherited::by_libc;
 use super::stalled::Kind;
-use super::{any_lock, is_shared, name_of, stalled, waits};
+use super::{is_shared, name_of, stalled, waits};
 use crate::base::context::{ProcessWide, in_program};
 use crate::base::errors::{errno, status};
 use crate::base::interposers::{interposers, with_caller};
@@ -59,7 +59,6 @@ fn lock(address: Address, patience: Patience) -> Result<(), c_int> {
         Patience::None if stalled::is_stalled(lock) => return Err(libc::EBUSY),
         _ => acquire_as(Kind::Mutex, lock, patience)?,
     }
-    any_lock::note_lock(lock);
     mark(lock, HELD);
     after_lock(lock)
 }
@@ -144,7 +143,6 @@ fn unlock(lock: LockId) -> c_int {
     if still_held {
         return 0;
     }
-    any_lock::note_unlock(lock);
     stalled::before_unlock(lock);
     match synchronise(Call::Unlock(lock)) {
         Err(_) if stalled::is_stalled(lock) && stalled::revive(lock) => 0,

@@ -8,7 +8,7 @@
 use super::inherited::by_libc;
 use super::mutex::{acquire, acquire_as};
 use super::stalled::{self, Kind};
-use super::{any_lock, is_shared, name_of, waits};
+use super::{is_shared, name_of, waits};
 use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::errors::status;
 use crate::base::interposers::interposers;
@@ -347,7 +347,6 @@ fn unlock(lock: Address) -> c_int {
             Some((number, depth)) => reading.held.insert(key, (number, depth - 1)).and(None),
         }
     });
-    any_lock::note_unlock(LockId(lock));
     // Once the gate is given up, its next holder may free the lock's memory.
     if given_up == Some(LockId(lock)) && is_writing(lock) {
         stalled::note_kind(LockId(lock), None);

@@ -18,6 +18,7 @@ pub struct StoredJob {
     count_main: bool,
     copies: u8,
     mode: Mode,
+    #[serde(serialize_with = "store_consistency", deserialize_with = "load_consistency")]
     consistency: Consistency,
     regime: Regime,
     failure_timeout: Duration,
@@ -29,6 +30,28 @@ pub struct StoredJob {
     racks: Racks,
     #[serde(skip)]
     crews: Crews,
+}
+
+/// Folders of formats up to 15 may have `auto`, which now means `release`.
+#[derive(Serialize, Deserialize)]
+enum StoredConsistency {
+    Entry,
+    Auto,
+    Release,
+}
+
+fn store_consistency<S: Serializer>(consistency: &Consistency, serializer: S) -> Result<S::Ok, S::Error> {
+    match consistency {
+        Consistency::Entry => StoredConsistency::Entry.serialize(serializer),
+        Consistency::Release => StoredConsistency::Release.serialize(serializer),
+    }
+}
+
+fn load_consistency<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Consistency, D::Error> {
+    Ok(match StoredConsistency::deserialize(deserializer)? {
+        StoredConsistency::Entry => Consistency::Entry,
+        StoredConsistency::Auto | StoredConsistency::Release => Consistency::Release,
+    })
 }
 
 macro_rules! stored_limits {

@@ -5,7 +5,6 @@ use crate::LockId;
 use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
-use std::collections::BTreeSet;
 
 /// A lock that a worker holds.
 pub(super) struct Held {
@@ -23,8 +22,6 @@ pub(super) struct Sections {
     pub guesses: Guesses,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
-    /// The publishing mutexes among them.
-    used_publishing: BTreeSet<LockId>,
     /// Locks being written back for it, and the clocks that the write-back is sure to cover.
     pub writing_back: Vec<(LockId, Clock)>,
     /// Those are all the locks that it has used.
@@ -36,19 +33,9 @@ impl Sections {
         self.held.iter().any(|held| held.lock == lock)
     }
 
-    pub fn begin(&mut self, lock: LockId, shown: Clock, publishing: bool) {
+    pub fn begin(&mut self, lock: LockId, shown: Clock) {
         self.held.push(Held { lock, shown, owed: None });
         self.used.insert(lock);
-        if publishing {
-            self.used_publishing.insert(lock);
-        }
-    }
-
-    /// A mutex has begun to publish, perhaps in the very section that hands data over, or just after it.
-    pub fn note_publishing(&mut self, lock: LockId) {
-        if self.holds(lock) || self.used.contains(&lock) {
-            self.used_publishing.insert(lock);
-        }
     }
 
     /// Notes a release, which ends the section unless the worker is to `keep` the lock. True if it is nested in another.
@@ -61,13 +48,6 @@ impl Sections {
         nested
     }
 
-    /// Gives the publishing mutexes that it has used and let go, and so may have handed it data that a lock which it holds now guards.
-    pub fn take_handovers(&mut self, lies_beneath: impl Fn(LockId) -> bool) -> Vec<LockId> {
-        let is_free = |mutex: &LockId| self.held.iter().all(|held| held.lock != *mutex);
-        planted::bug!(HandoverEndsUnwritten => return self.used_publishing.extract_if(.., is_free).filter(|&it| lies_beneath(it)).collect());
-        self.used_publishing.extract_if(.., |mutex| is_free(mutex) && lies_beneath(*mutex)).collect()
-    }
-
     /// Gives those of these locks that it has used and let go.
     pub fn take_used_among(&mut self, locks: &FxHashSet<LockId>) -> Vec<LockId> {
         let free = Vec::from_iter(self.used.intersection(locks).copied().filter(|&lock| !self.holds(lock)));
@@ -75,14 +55,12 @@ impl Sections {
         free
     }
 
-    /// Gives the locks that a publication must write back. A publishing mutex that is being unlocked carries its
+    /// Gives the locks that a publication must write back. A mutex that is being unlocked carries its
     /// own bytes, so it is the exception.
     pub fn take_used(&mut self, except: Option<LockId>) -> FxHashSet<LockId> {
         self.is_writing_back_all = except.is_none();
         let mut locks = std::mem::take(&mut self.used);
         self.used.extend(except.and_then(|lock| locks.take(&lock)));
-        let is_held = |lock| self.held.iter().any(|held| held.lock == lock);
-        self.used_publishing.retain(|&lock| Some(lock) == except || is_held(lock));
         locks
     }
 
@@ -96,11 +74,9 @@ impl Sections {
     /// A barrier has written back every lock.
     pub fn pass_barrier(&mut self) {
         self.used.clear();
-        self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
     }
 
     pub fn retain_used(&mut self, is_known: impl Fn(&LockId) -> bool) {
-        self.used.retain(&is_known);
-        self.used_publishing.retain(&is_known);
+        self.used.retain(is_known);
     }
 }

@@ -62,7 +62,7 @@ pub enum Fact {
     Left(WorkerId, u64),
     /// A worker is dead.
     Died(Death),
-    /// A mutex publishes from now on.
+    /// Only in logs of formats up to 15, under `auto`.
     Publishing(LockId),
     /// A scratch region has been made.
     Scratch(Range<Address>),
@@ -161,7 +161,8 @@ pub struct Registry {
     pub(crate) joining: BTreeMap<WorkerId, WorkerId>,
     /// The same for the joins that have a deadline, or are about to.
     timed: BTreeMap<WorkerId, WorkerId>,
-    publishing: BTreeSet<LockId>,
+    /// Unused. Formats up to 15 have some, under `auto`.
+    publishing: Vec<LockId>,
     pub(crate) facts: Vec<Fact>,
     /// The first rank that exited with a status other than 0, under `--on-failure continue`.
     failure: Option<Ending>,
@@ -419,16 +420,8 @@ impl Registry {
                 self.handles_deaths = true;
                 Ok(Answer::Done)
             }
-            Question::Round => return self.answer(worker, Ok(Answer::Done), true),
+            Question::Round | Question::Publishing(_) => return self.answer(worker, Ok(Answer::Done), true),
             Question::Barrier(barrier) => return self.arrive(worker, barrier),
-            Question::Publishing(lock) => {
-                if self.publishing.insert(lock) {
-                    debug!(%lock, "a mutex publishes from now on");
-                    self.facts.push(Fact::Publishing(lock));
-                }
-                // After a round every node has the fact, so the next holder cannot miss it.
-                return self.answer(worker, Ok(Answer::Done), true);
-            }
             Question::MarkScratch(ref pages) => {
                 self.facts.push(Fact::MarkedScratch(pages.clone()));
                 // After a round every node has the fact, so none of its releases can miss it.

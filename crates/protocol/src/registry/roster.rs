@@ -35,7 +35,6 @@ impl Registry {
             regions: self.regions.clone(),
             dealt: self.dealt,
             heap: self.heap,
-            publishing: self.publishing.clone(),
             facts: lasting.cloned().collect(),
             ..Self::default()
         }))

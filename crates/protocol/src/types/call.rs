@@ -53,7 +53,7 @@ pub enum Call {
         cond: CondId,
         /// The mutex, which is held.
         lock: LockId,
-        /// False for the runtime's own waits, which must not turn their mutex into a publishing one.
+        /// False for the runtime's own waits, which hand over nothing of the program's.
         publishes: bool,
     },
     /// The first part of a [`Call::Wait`]: joins the queue, and unlocks. The worker may then make other calls.
@@ -156,7 +156,7 @@ pub enum Question {
     Frontier,
     /// Waits at a barrier. Answered by [`Answer::Passed`], or after a deadline by [`Refusal::TimedOut`]: that arrival has not counted.
     Barrier(Barrier),
-    /// Makes a mutex a publishing one on every node. The page logic asks this by itself.
+    /// Only in logs of formats up to 15, under `auto`. It changes nothing.
     Publishing(LockId),
     /// Publishes, and has a thread started on some node. [`Question::Child`] tells its number.
     Spawn {

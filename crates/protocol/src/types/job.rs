@@ -215,10 +215,8 @@ pub enum Mode {
 pub enum Consistency {
     /// None.
     Entry,
-    /// Those that have met a condition variable.
-    #[default]
-    Auto,
     /// All.
+    #[default]
     Release,
 }
 

@@ -10,7 +10,6 @@ use super::plan::Step;
 use crate::LockId;
 use crate::types::bias::{Bias, BiasWord};
 use crate::types::call::Memory;
-use crate::types::job::Consistency;
 use crate::wire::request::Request;
 use lockclock_memory::{Block, PageSet};
 
@@ -48,7 +47,7 @@ impl Worker {
         if needs_stamps || !bias.word.take(bias.posted, memory.image()) {
             return false;
         }
-        self.writes.enter(lock, self.consistency == Consistency::Release, self.is_outlived);
+        self.writes.enter(lock, self.is_outlived);
         self.note_use(lock);
         true
     }

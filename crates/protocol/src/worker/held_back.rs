@@ -1,4 +1,4 @@
-//! What a hand-over does about the open sections: a post, a barrier, a new thread or the unlock of an inner publishing mutex.
+//! What a hand-over does about the open sections: a post, a barrier, a new thread or the unlock of an inner mutex.
 //!
 //! POSIX passes on all of a thread's writes with each. If the job ends with this worker, its sections are saved so far. If
 //! the job outlives it, nothing but an unlock ever saves one. The bytes are then *held back*: every node is told which they

@@ -34,8 +34,6 @@ pub enum Stance {
 pub struct Resumption {
     /// In this order, so that each byte is bound to the same locks as before.
     pub steps: Vec<Redo>,
-    /// A signal may yet make this mutex a publishing one.
-    just_unlocked: Option<LockId>,
     /// The program's locks among those held, and whether each one's section has been [cut](Worker::cut_sections).
     programs: Vec<(LockId, bool)>,
     /// The locks whose sections have been [saved in part](Worker::has_partly_saved_section). No step does those writes again.
@@ -120,13 +118,13 @@ impl Worker {
         }
         steps.extend(stores(self.copies.changes(memory).collect()));
         planted::bug!(RedoneUnderAllLocks => steps.sort_by_key(|step| matches!(step, Redo::Store(..))));
-        let (just_unlocked, generation, pass) = (self.just_unlocked, self.generation, self.meetings.pass);
+        let (generation, pass) = (self.generation, self.meetings.pass);
         let programs = self.writes.sections.iter().filter(|it| it.is_programs);
         let programs = programs.map(|section| (section.lock, section.is_cut)).collect();
         let partly_saved =
             self.writes.sections.iter().filter(|it| it.is_partly_saved).map(|it| it.lock).collect();
         let (expects_order, withheld) = (self.expects_order, self.withheld.pages.clone());
-        Resumption { steps, just_unlocked, programs, partly_saved, expects_order, generation, pass, withheld }
+        Resumption { steps, programs, partly_saved, expects_order, generation, pass, withheld }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
@@ -145,8 +143,6 @@ impl Worker {
         {
             (section.has_written, section.is_partly_saved) = (true, true);
         }
-        planted::bug!(LastUnlockForgotten => return);
-        self.just_unlocked = resumption.just_unlocked;
     }
 }
 

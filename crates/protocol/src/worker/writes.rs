@@ -22,7 +22,6 @@ const ALL_PAGES: Range<Page> = Page(0)..Page(u64::MAX);
 /// A lock that is held.
 pub(super) struct Section {
     pub lock: LockId,
-    pub publishing: bool,
     /// Something was written while this was the innermost section, and no release has saved it.
     has_unsaved: bool,
     /// Something was written while it was held.
@@ -102,12 +101,11 @@ impl Writes {
     }
 
     /// Begins a section. If it `is_watched`, its release will have none of the others' bytes but those that it stores to.
-    pub fn enter(&mut self, lock: LockId, publishing: bool, is_watched: bool) {
+    pub fn enter(&mut self, lock: LockId, is_watched: bool) {
         let unseen = if is_watched { Page(0)..Page(0) } else { ALL_PAGES };
         let pages = Pages::new();
         self.sections.push(Section {
             lock,
-            publishing,
             has_unsaved: false,
             has_written: false,
             is_partly_saved: false,

@@ -15,8 +15,6 @@ pub struct Batch {
     /// The locks that they are bound to: all that were held.
     pub locks: Vec<LockId>,
     pub fate: Fate,
-    /// An inner mutex that may or may not publish was unlocked while it was open.
-    pub may_be_saved: bool,
     /// It was held back, and its writer has died. Those who know of it may find it whole or absent.
     pub is_in_doubt: bool,
 }
@@ -24,7 +22,7 @@ pub struct Batch {
 impl Batch {
     /// Its section will never be saved.
     pub fn discard(&mut self) {
-        self.fate = if self.may_be_saved { Fate::Offered } else { Fate::Lost };
+        self.fate = Fate::Lost;
     }
 }
 
@@ -87,7 +85,7 @@ pub struct History {
 impl History {
     pub fn new_batch(&mut self, writer: WorkerId, locks: Vec<LockId>) -> BatchId {
         let fate = if locks.is_empty() { Fate::Private } else { Fate::Open };
-        self.batches.push(Batch { writer, locks, fate, may_be_saved: false, is_in_doubt: false });
+        self.batches.push(Batch { writer, locks, fate, is_in_doubt: false });
         self.batches.len() - 1
     }
 

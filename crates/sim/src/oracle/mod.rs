@@ -22,7 +22,7 @@ use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question, Refusal}
 use lockclock_protocol::job::{Consistency, Job, Mode};
 use lockclock_protocol::{CondId, LockId, NodeId, WorkerId};
 use sections::{Lock, Release, ReleaseId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use tenure::Tenures;
@@ -32,7 +32,7 @@ use tries::Tries;
 #[derive(Clone)]
 pub struct Oracle {
     consistency: Consistency,
-    /// Whether sections stay whole even when an inner publishing mutex is unlocked.
+    /// Whether sections stay whole even when an inner mutex is unlocked.
     outlives_workers: bool,
     /// Whether the job ends with its first worker all the same.
     has_main: bool,
@@ -100,11 +100,7 @@ struct Worker {
     /// It has promised to come straight back from its next barrier, or has counted as back since it came to its last.
     stays: bool,
     is_back: bool,
-    /// The locks that it holds, and whether each is sure to publish.
-    held: BTreeMap<LockId, bool>,
-    just_unlocked: Option<LockId>,
-    /// The same, however many calls ago, unless it has taken a lock since.
-    last_unlocked: Option<LockId>,
+    held: BTreeSet<LockId>,
     /// Releases that it has made or been shown, which must be saved before anything of its own is.
     depends_on: Vec<ReleaseId>,
     call: Option<Pending>,
@@ -127,7 +123,6 @@ struct Pending {
     call: Call,
     begun_alive: bool,
     published: Knowledge,
-    publishes: bool,
 }
 
 fn addresses(range: Range<Address>) -> impl Iterator<Item = Address> {
@@ -371,7 +366,7 @@ impl Oracle {
     fn batch_of(&mut self, id: WorkerId) -> BatchId {
         let worker = &mut self.workers[id.0 as usize];
         *worker.batch.get_or_insert_with(|| {
-            let batch = self.history.new_batch(id, worker.held.keys().copied().collect());
+            let batch = self.history.new_batch(id, worker.held.iter().copied().collect());
             worker.known.add(batch);
             if worker.held.is_empty() {
                 worker.private.push(batch);
@@ -386,17 +381,8 @@ impl Oracle {
     /// A worker makes a call.
     pub fn begin(&mut self, id: WorkerId, call: &Call) {
         let begun_alive = !self.is_dead(id);
-        let publishes = match *call {
-            Call::Lock(lock) | Call::TryLock(lock) => self.publishes(lock),
-            Call::Unlock(lock) => self.worker(id).held.get(&lock) == Some(&true),
-            Call::Wait { lock, publishes, .. } => {
-                self.worker(id).held.get(&lock) == Some(&true)
-                    || publishes && self.consistency == Consistency::Auto
-            }
-            _ => false,
-        };
-        let pending =
-            Pending { call: call.clone(), begun_alive, published: self.published.clone(), publishes };
+        let publishes = self.consistency == Consistency::Release;
+        let pending = Pending { call: call.clone(), begun_alive, published: self.published.clone() };
         self.worker_mut(id).call = Some(pending);
         self.note_claim(id, call);
         if !begun_alive {
@@ -405,13 +391,14 @@ impl Oracle {
         self.meet_signals(id, call);
         match call {
             &(Call::Unlock(lock) | Call::Wait { lock, publishes: true, .. }) => {
-                self.save_outer(id, lock, publishes);
-                self.pass_on_unlocked(id);
+                if publishes {
+                    self.save_outer(id, lock);
+                }
                 self.unlock(id, lock, publishes);
             }
-            &(Call::Wait { lock, .. } | Call::UnlockOwn(lock)) => self.unlock(id, lock, publishes),
-            &Call::Signal { cond, all, publishes } => {
-                self.begin_signal(id, publishes);
+            &Call::Wait { lock, .. } => self.unlock(id, lock, publishes),
+            &Call::UnlockOwn(lock) => self.unlock(id, lock, false),
+            &Call::Signal { cond, all, .. } => {
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
             Call::Publish => self.save_so_far(id),
@@ -448,7 +435,6 @@ impl Oracle {
         if let Call::Wait { .. } | Call::Ask(Question::Join(_)) = pending.call {
             self.worker_mut(id).overheard = self.history.batches.len();
         }
-        let just_unlocked = self.worker_mut(id).just_unlocked.take();
         match (&pending.call, outcome) {
             (&Call::Lock(lock), Ok(Answer::Done)) => self.acquire(id, lock, &pending),
             (Call::Lock(_), Err(Refusal::TimedOut)) => {}
@@ -457,10 +443,9 @@ impl Oracle {
                 self.acquire(id, lock, &pending);
             }
             (&Call::TryLock(lock), Err(Refusal::Busy)) => self.try_failed(id, lock),
-            (&Call::Unlock(lock), Ok(Answer::Done)) => {
+            (Call::Unlock(_), Ok(Answer::Done)) => {
                 self.confirm(id);
                 self.promise(id);
-                self.worker_mut(id).just_unlocked = Some(lock);
                 self.tally.sections += 1;
             }
             (&Call::Wait { cond, lock, .. }, Ok(Answer::Done) | Err(Refusal::TimedOut)) => {
@@ -468,7 +453,7 @@ impl Oracle {
                 self.acquire(id, lock, &pending);
                 self.wake(id, cond, outcome.is_ok());
             }
-            (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
+            (Call::Signal { .. }, Ok(Answer::Done)) => {}
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::UnlockOwn(_), Ok(Answer::Done)) => self.confirm(id),
             (Call::Stay | Call::Foresee(_) | Call::LeaveToOuter { .. }, Ok(Answer::Done)) => {}

@@ -13,7 +13,6 @@ impl Oracle {
         self.releases.iter_mut().for_each(|release| release.maker = BYGONE);
         self.history.batches.iter_mut().for_each(|batch| batch.writer = BYGONE);
         self.tenures.resume();
-        self.locks.values_mut().for_each(|lock| lock.publishing = false);
         self.published.learn(&self.saved);
         self.workers.fill_with(|| Worker { known: self.published.clone(), ..Worker::default() });
         (self.barriers, self.wakeups, self.troubled, self.lost_a_node, self.tally) = Default::default();

@@ -9,7 +9,6 @@ use super::barriers::Past;
 use super::history::{Batch, BatchId, Fate, Knowledge};
 use super::{Oracle, Pending, addresses};
 use lockclock_memory::Address;
-use lockclock_protocol::job::Consistency;
 use lockclock_protocol::{LockId, WorkerId};
 use std::collections::BTreeSet;
 
@@ -35,9 +34,6 @@ enum State {
 #[derive(Clone, Default)]
 pub struct Lock {
     holder: Option<WorkerId>,
-    pub publishing: bool,
-    /// It has begun to meet a condition variable, so some nodes may already take it for a publishing mutex.
-    may_publish: bool,
     /// In clock order.
     versions: Vec<Version>,
 }
@@ -56,34 +52,10 @@ impl Oracle {
         self.locks.entry(id).or_default()
     }
 
-    pub(super) fn publishes(&mut self, lock: LockId) -> bool {
-        self.consistency == Consistency::Release || self.lock(lock).publishing
-    }
-
-    /// A signal may count as a late publication by the mutex that was unlocked before it.
-    pub(super) fn begin_signal(&mut self, id: WorkerId, publishes: bool) {
-        if publishes && self.consistency == Consistency::Auto {
-            let worker = &self.workers[id.0 as usize];
-            let unlocked = worker.last_unlocked;
-            for &lock in worker.held.keys().chain(&unlocked) {
-                self.locks.entry(lock).or_default().may_publish = true;
-            }
-            if unlocked.is_some() && !self.is_outlived(id) {
-                self.offer_open(id);
-            }
-        }
-    }
-
-    /// An inner publishing mutex first saves the sections so far, or holds them back.
-    pub(super) fn save_outer(&mut self, id: WorkerId, inner: LockId, is_sure_to_publish: bool) {
-        self.lock(inner).may_publish |= is_sure_to_publish;
-        if self.bound_to(id, Some(inner)).len() == self.worker(id).open.len() {
-            return;
-        }
-        if is_sure_to_publish {
+    /// An inner mutex first saves the sections so far, or holds them back.
+    pub(super) fn save_outer(&mut self, id: WorkerId, inner: LockId) {
+        if self.bound_to(id, Some(inner)).len() < self.worker(id).open.len() {
             self.hand_over_sections(id);
-        } else if self.lock(inner).may_publish && !self.is_outlived(id) {
-            self.offer_open(id);
         }
     }
 
@@ -98,45 +70,15 @@ impl Oracle {
         }
     }
 
-    /// Under `auto`, a mutex passes on its holder's unlocked writes, and so do
-    /// all that its later holders go on to use.
-    pub(super) fn pass_on_unlocked(&mut self, id: WorkerId) {
-        if self.consistency == Consistency::Auto {
-            let worker = self.worker_mut(id);
-            worker.past.published.learn(&worker.unlocked);
-        }
-    }
-
-    /// The worker's sections may have been saved so far, or not. Others may see their writes, but cannot count on it.
-    fn offer_open(&mut self, id: WorkerId) {
-        let worker = &mut self.workers[id.0 as usize];
-        worker.batch = None;
-        for &batch in &worker.open {
-            let batch = &mut self.history.batches[batch];
-            (batch.fate, batch.may_be_saved) = (Fate::Offered, true);
-        }
-    }
-
-    pub(super) fn signal(&mut self, id: WorkerId, publishes: bool, just_unlocked: Option<LockId>) {
-        if publishes && self.consistency == Consistency::Auto {
-            let held = &mut self.workers[id.0 as usize].held;
-            held.values_mut().for_each(|publishing| *publishing = true);
-            for lock in held.keys().copied().chain(just_unlocked.filter(|_| held.is_empty())) {
-                self.locks.entry(lock).or_default().publishing = true;
-            }
-        }
-    }
-
     pub(super) fn acquire(&mut self, id: WorkerId, lock: LockId, pending: &Pending) {
         if let Some(holder) = self.lock(lock).holder.replace(id) {
             panic!("two holders: {id:?} was granted {lock:?}, which {holder:?} holds");
         }
-        self.lock(lock).publishing |= pending.publishes;
         let worker = self.worker_mut(id);
-        worker.held.insert(lock, pending.publishes);
+        worker.held.insert(lock);
         worker.batch = None;
         worker.known.learn(&pending.published);
-        (worker.has_only_stepped, worker.last_unlocked) = (false, None);
+        worker.has_only_stepped = false;
         let owed = std::mem::take(&mut worker.owed);
         self.published.learn(&owed);
         if !self.in_doubt(lock) {
@@ -212,7 +154,6 @@ impl Oracle {
         version.carries.learn(&passed_on);
         version.past.learn(&past);
         self.worker_mut(id).held.remove(&lock);
-        self.worker_mut(id).last_unlocked = Some(lock);
     }
 
     /// The start of a publication other than an unlock.
@@ -236,7 +177,7 @@ impl Oracle {
         let release = self.releases.len();
         let depends_on = std::mem::replace(&mut self.worker_mut(id).depends_on, vec![release]);
         let concerned =
-            self.worker(id).held.keys().copied().filter(|_| !batches.is_empty()).collect::<Vec<_>>();
+            self.worker(id).held.iter().copied().filter(|_| !batches.is_empty()).collect::<Vec<_>>();
         self.releases.push(Release { maker: id, batches, depends_on, state: State::Begun });
         concerned.into_iter().for_each(|lock| self.add_version(lock, release));
         release
@@ -318,7 +259,7 @@ impl Oracle {
         let worker = &mut self.workers[id.0 as usize];
         worker.known = worker.known.without(&worker.open);
         worker.open.drain(..).for_each(|batch| self.history.batches[batch].discard());
-        for lock in std::mem::take(&mut worker.held).into_keys() {
+        for lock in std::mem::take(&mut worker.held) {
             self.lock(lock).holder = None;
         }
     }

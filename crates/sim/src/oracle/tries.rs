@@ -28,7 +28,7 @@ fn claimed_by(call: &Call) -> Option<LockId> {
 
 impl Worker {
     fn claims(&self) -> impl Iterator<Item = LockId> {
-        self.held.keys().copied().chain(self.call.as_ref().and_then(|pending| claimed_by(&pending.call)))
+        self.held.iter().copied().chain(self.call.as_ref().and_then(|pending| claimed_by(&pending.call)))
     }
 
     fn tried(&self) -> Option<LockId> {

@@ -196,7 +196,7 @@ pub fn run(limits: Limits, signals: u32, has_reductions: bool, mut dice: Dice) -
     play(Plan::draw(setup, Box::new(program), &mut dice), dice)
 }
 
-/// Runs a program of two threads under `auto`, on the machines and with the faults that a seed stands for.
+/// Runs a program of two threads, on the machines and with the faults that a seed stands for.
 ///
 /// # Panics
 /// As [`run`](crate::run).
@@ -209,10 +209,10 @@ pub fn run_restarting(seed: u64, program: fn(Thread) -> Task) -> Tally {
 /// # Panics
 /// As [`run`](crate::run).
 pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task) -> Tally {
-    run_under(Consistency::Auto, seed, twist, program)
+    run_under(Consistency::Release, seed, twist, program)
 }
 
-/// The same, under another consistency than `auto`.
+/// The same, under any consistency.
 ///
 /// # Panics
 /// As [`run`](crate::run).

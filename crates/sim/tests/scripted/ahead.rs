@@ -5,7 +5,7 @@
 use crate::story::{Story, after, read, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Refusal};
-use lockclock_protocol::job::{OnFailure, Regime};
+use lockclock_protocol::job::{Consistency, OnFailure, Regime};
 use lockclock_protocol::{LockId, Machine, WorkerId};
 use lockclock_sim::program::Patience;
 use std::time::Duration;
@@ -89,6 +89,8 @@ pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
 #[test]
 fn a_lock_that_is_wanted_as_a_posted_release_is_committed_is_not_left_held() {
     let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| {
+        // Under `release` the wait for the other lock would be at the gate.
+        setup.job.consistency = Consistency::Entry;
         (setup.job.regime, setup.job.limits.locks_ahead) = (Regime::RunAhead, 1)
     });
     let [x, y, owned] = [2, 3, 4].map(|machine| story.page_at(&[machine]));

@@ -106,7 +106,7 @@ fn a_wait_that_its_home_never_heard_of_is_made_again_in_the_next_epoch() {
 }
 
 #[test]
-pub fn what_a_mutex_has_handed_over_is_written_back_for_the_lock_that_takes_it_on() {
+fn what_a_mutex_has_handed_over_is_there_for_the_lock_that_takes_it_on() {
     let (mut story, monitor) = stage(false);
     let Monitor { lock, x, .. } = monitor;
     let (other, unrelated) = (story.lock_at(&[2], x), story.lock_at(&[3], x));

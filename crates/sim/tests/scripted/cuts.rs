@@ -337,7 +337,7 @@ async fn draw_tickets(t: Thread, at: Places, mut dice: Dice, record: Rc<RefCell<
 fn random_job(seed: u64) -> bool {
     let mut dice = Dice::new(seed);
     let mut setup = Story::setup(5, 5);
-    setup.job.consistency = dice.pick(&[Consistency::Entry, Consistency::Auto, Consistency::Release]);
+    setup.job.consistency = dice.pick(&[Consistency::Entry, Consistency::Release, Consistency::Release]);
     (setup.weather, setup.signals) = (Weather::draw(&mut dice), dice.pick(&[0, 20]));
     let shares_nodes = dice.chance(30);
     setup.job.workers_per_node = NonZeroU16::MIN.saturating_add(2 * u16::from(shares_nodes));

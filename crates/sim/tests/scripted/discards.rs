@@ -122,7 +122,7 @@ pub fn a_write_back_does_not_bring_back_the_bytes_of_a_discarded_page() {
 
 #[test]
 pub fn a_node_that_joins_later_refuses_the_bytes_of_a_discarded_page() {
-    let mut story = Story::new(3, 2);
+    let mut story = Story::under_entry(3, 2);
     let x = story.page_at(&[2]);
     let lock = story.lock_at(&[0, 1], story.page_at(&[1]));
     story.writes(1, lock, x, 7);

@@ -110,7 +110,7 @@ fn a_halo_outlives_its_writer_and_its_reader() {
 
 #[test]
 fn a_section_takes_along_what_is_not_yet_published() {
-    // Under `auto` the unlock would wait for the publication.
+    // Under `release` the unlock would wait for the publication.
     let mut stencil =
         Stencil::steady_in(Story::with(4, 4, |setup| setup.job.consistency = Consistency::Entry));
     let (halo, lock) = (stencil.halo, stencil.story.lock_at(&[0, 2], stencil.halo));

@@ -12,7 +12,7 @@ impl Story {
     pub fn with_a_mesh(team: &[u32], reader: u32) -> (Self, Address) {
         let mut story = Self::in_pairs_with(OnFailure::Stop, |setup| {
             (setup.job.machines, setup.job.limits.widest_stage) = (6, 2);
-            // Under `auto` an unlock would wait for the halo, and so could not overtake it.
+            // Under `release` an unlock would wait for the halo, and so could not overtake it.
             setup.job.consistency = Consistency::Entry;
         });
         let x = story.page_at(&[0, 4]);

@@ -13,7 +13,7 @@ const EITHER: [OnFailure; 2] = [OnFailure::Stop, OnFailure::Continue];
 #[test]
 pub fn what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node() {
     for on_failure in EITHER {
-        // Under `auto` the mutex would pass those writes on by itself.
+        // Under `release` the mutex would pass those writes on by itself.
         let mut story = Story::in_pairs_with(on_failure, |setup| setup.job.consistency = Consistency::Entry);
         let (x, flag) = (story.page_at(&[3, 0]), story.page_at(&[0, 3]));
         let lock = story.lock_at(&[0, 3], flag);

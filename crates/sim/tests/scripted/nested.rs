@@ -1,4 +1,4 @@
-//! What an inner publishing mutex does with writes made under an outer lock.
+//! What an inner mutex does with writes made under an outer lock.
 
 use crate::story::{Story, after, read};
 use lockclock_protocol::WorkerId;
@@ -33,8 +33,8 @@ fn it_saves_the_outer_section_so_far() {
 }
 
 #[test]
-fn but_not_if_it_does_not_publish() {
-    assert_eq!(handed_over(OnFailure::Stop, Consistency::Auto), 0);
+fn but_not_under_entry() {
+    assert_eq!(handed_over(OnFailure::Stop, Consistency::Entry), 0);
 }
 
 #[test]

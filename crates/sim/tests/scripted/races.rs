@@ -220,7 +220,7 @@ fn a_team_sees_an_outsider_s_write_that_a_member_has_heard_of_through_another_lo
 
 #[test]
 pub fn releases_that_are_saved_as_one_are_nested_if_any_of_them_is() {
-    let mut story = Story::new(5, 12);
+    let mut story = Story::under_entry(5, 12);
     let (x, y) = (story.page_at(&[0]), after(story.page_at(&[0]), 8));
     let (outer, inner) = (story.lock_at(&[2], x), story.lock_at(&[3, 4], x));
     story.does(1, async move |t| t.lock(inner).await);

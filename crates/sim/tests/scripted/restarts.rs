@@ -3,10 +3,10 @@
 use crate::story::{barrier_of, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Question, Start};
-use lockclock_protocol::job::SHARED_BASE;
+use lockclock_protocol::job::{Consistency, SHARED_BASE};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::program::{Task, Thread};
-use lockclock_sim::{Harm, Twist, run_restarting, run_twisted};
+use lockclock_sim::{Harm, Twist, run_twisted, run_under};
 use std::time::Duration;
 
 const SEEDS: u64 = 200;
@@ -46,12 +46,16 @@ pub fn pair(
 }
 
 fn run_seeds(program: fn(Thread) -> Task) {
-    assert!((0..SEEDS).map(|seed| run_restarting(seed, program).restarts).sum::<u64>() > 0);
+    run_seeds_under(Consistency::Release, program);
+}
+
+fn run_seeds_under(consistency: Consistency, program: fn(Thread) -> Task) {
+    assert!((0..SEEDS).map(|seed| run_under(consistency, seed, None, program).restarts).sum::<u64>() > 0);
 }
 
 #[test]
 pub fn an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section() {
-    run_seeds(|t| {
+    run_seeds_under(Consistency::Entry, |t| {
         let (outer, inner, x) = (LockId(word(0)), LockId(word(1)), word(2));
         let main = async move |t: &Thread, round| {
             t.lock(outer).await;
@@ -72,7 +76,7 @@ pub fn an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section() {
 }
 
 #[test]
-pub fn a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish() {
+fn a_mutex_passes_on_another_s_writes_after_a_restart() {
     run_seeds(|t| {
         let (x, cond) = (word(0), CondId(word(1)));
         let lock = |round| LockId(word(1 + round));

@@ -3,7 +3,7 @@
 use crate::story::{Story, after, barrier_of};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question, Refusal};
-use lockclock_protocol::job::{OnFailure, Regime};
+use lockclock_protocol::job::{Consistency, OnFailure, Regime};
 
 /// Elsewhere any unlock that has written takes every team from its seat, for one meeting.
 fn running_ahead() -> Story {
@@ -28,7 +28,9 @@ fn a_team_keeps_its_seat_while_outsiders_unlocks_run_ahead() {
 
 #[test]
 pub fn a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before() {
-    let mut story = running_ahead();
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| {
+        (setup.job.regime, setup.job.consistency) = (Regime::RunAhead, Consistency::Entry)
+    });
     let (x, flag) = (story.page_at(&[3]), story.page_at(&[0]));
     let (first, second) = (story.lock_at(&[0], x), story.lock_at(&[2], x));
     story.seat(&[2, 3]);

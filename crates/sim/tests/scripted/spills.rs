@@ -3,7 +3,7 @@
 use crate::story::{Story, after};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{Consistency, OnFailure};
 use lockclock_protocol::{LockId, Machine, Slot};
 use std::time::Duration;
 
@@ -130,7 +130,9 @@ fn a_load_can_have_two_pages_at_once_though_a_sleeper_keeps_all_the_other_blocks
 /// Worker 3's fresh locks bring on sweeps, whose write-back waits for a machine that stands still.
 #[test]
 pub fn a_sweep_keeps_a_token_that_was_used_while_it_waited() {
-    let mut story = Story::in_pairs_with(OnFailure::Continue, |setup| setup.job.limits.entry_bytes = 0);
+    let mut story = Story::in_pairs_with(OnFailure::Continue, |setup| {
+        (setup.job.limits.entry_bytes, setup.job.consistency) = (0, Consistency::Entry)
+    });
     let (x, y) = (story.page_at(&[0, 2]), story.page_at(&[2, 0]));
     let (quick, slow) = (story.lock_at(&[0, 2], x), story.lock_at(&[3, 4], y));
     for value in 1..=12 {

@@ -34,6 +34,11 @@ impl Story {
         Self::with(machines, ranks, |_| {})
     }
 
+    /// The same where no lock is written back but by the rule that the story is about.
+    pub fn under_entry(machines: u16, ranks: u32) -> Self {
+        Self::with(machines, ranks, |setup| setup.job.consistency = Consistency::Entry)
+    }
+
     /// Five machines with two workers each, in order.
     pub fn in_pairs(on_failure: OnFailure) -> Self {
         Self::in_pairs_with(on_failure, |_| {})
@@ -67,7 +72,7 @@ impl Story {
             count_main: true,
             copies: 2,
             mode: Mode::Ranks(ranks),
-            consistency: Consistency::Auto,
+            consistency: Consistency::Release,
             regime: OnFailure::Continue.into(),
             failure_timeout: TIMEOUT,
             memory: 1 << 36,

@@ -3,7 +3,7 @@
 use crate::story::{Story, after, barrier_of, read};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{Consistency, OnFailure};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::program::{Patience, Thread};
 
@@ -19,7 +19,11 @@ struct Scene {
 impl Scene {
     /// Both teams are seated, and have heard nothing since.
     fn new(on_failure: OnFailure) -> Self {
-        let mut story = Story::in_pairs(on_failure);
+        Self::under(Consistency::Release, on_failure)
+    }
+
+    fn under(consistency: Consistency, on_failure: OnFailure) -> Self {
+        let mut story = Story::in_pairs_with(on_failure, |setup| setup.job.consistency = consistency);
         let (x, pages) = (story.page_at(&[3]), [story.page_at(&[0]), story.page_at(&[4])]);
         let lock = story.lock_at(&[0], x);
         let flags = pages.map(|page| (story.lock_at(&[3], page), page));
@@ -233,7 +237,8 @@ fn a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex() {
 
 #[test]
 fn a_rank_s_death_needs_no_round_until_a_team_meets() {
-    let Scene { mut story, x, lock, .. } = Scene::new(OnFailure::Continue);
+    // Under `release` recovery would write the lock back, since its release was loose.
+    let Scene { mut story, x, lock, .. } = Scene::under(Consistency::Entry, OnFailure::Continue);
     story.writes(8, lock, x, 5);
     story.crash(4);
     story.mourns(2, 8);

@@ -7,7 +7,7 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{Consistency, OnFailure, Regime, SHARED_BASE};
 use lockclock_sim::program::{Task, Thread};
-use lockclock_sim::run_under;
+use lockclock_sim::run_restarting;
 use std::time::Duration;
 
 const ROWS: u64 = 4;
@@ -115,7 +115,5 @@ pub fn a_checkpoint_has_what_was_stored_in_windows() {
         };
         pair(t, count(0), count(2))
     }
-    assert!(
-        (0..40).map(|seed| run_under(Consistency::Release, seed, None, program).restarts).sum::<u64>() > 0
-    );
+    assert!((0..40).map(|seed| run_restarting(seed, program).restarts).sum::<u64>() > 0);
 }

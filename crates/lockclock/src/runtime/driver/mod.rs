@@ -524,9 +524,6 @@ impl Driver {
             complaint: None,
             impatience: None,
         });
-        if census::may_be_several() {
-            self.worker.expect_bystanders();
-        }
         self.worker.set_exempt(inside::is_store_exempt() && matches!(call, Call::Touch { .. }));
         self.worker.expect_deadline(deadline.is_some());
         self.worker.begin(call, &mut self.memory);

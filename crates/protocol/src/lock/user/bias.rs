@@ -43,7 +43,7 @@ impl LockUser {
         self.biases.granted.contains_key(&worker)
     }
 
-    /// Biases a lock that does not publish to the worker that has just been granted it, if that will probably want it next.
+    /// Biases a lock to the worker that has just been granted it, if that will probably want it next.
     pub fn grant_bias(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) -> Option<BiasWord> {
         if !cx.job.runs_ahead() || self.biases.is_flushing {
             return None;
@@ -77,7 +77,7 @@ impl LockUser {
         if !self.sections(worker).holds(lock) {
             let shown = self.token(lock).releases.clock();
             self.note_turn(lock, cx);
-            self.sections(worker).begin(lock, shown, false);
+            self.sections(worker).begin(lock, shown);
         }
     }
 

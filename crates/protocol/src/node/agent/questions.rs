@@ -227,10 +227,7 @@ impl Agent {
                 self.seating.close_all(&*cx.image);
                 self.advance_all(cx);
             }
-            Fact::Publishing(lock) => {
-                self.locks.make_publishing(lock);
-                self.locks.revoke_biases(cx);
-            }
+            Fact::Publishing(_) => {}
             Fact::Scratch(region) => {
                 cx.log_writer.iter_mut().for_each(|it| it.scratch.insert(region.clone()))
             }
