@@ -109,7 +109,8 @@ SCENE(paused_holder_is_fenced) {
 SCENE(unlock_waits_for_a_second_copy) {
     if (role == 0) {
         UNDER(A, s->word[0] = 1);
-        UNDER(A, s->word[0] = 2, tell("pause-1-2"), hear("did-pause-1-2"));
+        /* To tell saves the section so far, so the unlock is left a store of its own. */
+        UNDER(A, s->word[0] = 3, tell("pause-1-2"), hear("did-pause-1-2"), s->word[0] = 2);
         EXPECT(heard("wake-1-2"), 1);
     }
     if (role == 2) hear("did-pause-1-2"), sleep(1), tell("wake-1-2");
