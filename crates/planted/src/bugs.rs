@@ -202,6 +202,8 @@ pub enum Bug {
     IdleNodeKeepsSavedPage,
     /// A worker uses bytes that another has handed over and holds back.
     HeldBackBytesRead,
+    /// It waits for such bytes though their page has been freed since.
+    FreedBytesAwaited,
     /// A worker that passes a barrier on a seat is not told of such bytes.
     SeatHidesHeldBackBytes,
     /// Such bytes are let go at their worker's death, though it had saved them and they are not yet in their pages.

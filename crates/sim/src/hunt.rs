@@ -132,6 +132,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::HearsayTakenForProof,
     Bug::HeldBackBytesDieUnpublished,
     Bug::HeldBackBytesRead,
+    Bug::FreedBytesAwaited,
     Bug::HolderNotToldOfCut,
     Bug::HoldersShareRack,
     Bug::HomeFindsNoRace,

@@ -65,6 +65,11 @@ impl DeadBytes {
         if self.frozen(page.block()).contains(page) {
             return Some(Stamp(u64::MAX));
         }
+        self.tombstone(page)
+    }
+
+    /// The same, by the discards that are over.
+    pub fn tombstone(&self, page: Page) -> Option<Stamp> {
         self.tombstones.get(&page).copied()
     }
 

@@ -78,6 +78,8 @@ pub struct HeldBytes {
     pub written: Option<PageDiff>,
     /// Those of the bytes that an atomic or an initialiser has written. A long wait for one cuts its section.
     pub atomic: ByteSet,
+    /// None of them was written later.
+    pub latest: Stamp,
 }
 
 /// Once bytes of more pages than this are held back, other nodes are not told the values of a page between two others.

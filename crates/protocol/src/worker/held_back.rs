@@ -18,7 +18,7 @@ use crate::LockId;
 use crate::types::byte_set::{ByteSet, HeldBytes};
 use crate::types::call::{Question, Refusal};
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Address, Changes, Page};
+use lockclock_memory::{Address, Changes, Page, PageDiff, Stamp};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -136,7 +136,8 @@ impl Worker {
             let written = self.writes.unreleased(page).filter(|_| is_told).cloned();
             let atomic =
                 atomic.get(&page).cloned().unwrap_or_default().with(&known[&page].atomic).among(&set);
-            let held = HeldBytes { set, written, atomic };
+            let latest = self.writes.unreleased(page).map_or(Stamp::ZERO, PageDiff::latest);
+            let held = HeldBytes { set, written, atomic, latest };
             if known[&page] != held {
                 known.insert(page, held.clone());
                 changed.push((page, held));

@@ -30,6 +30,15 @@ pub fn a_reader_waits_for_the_unlock_but_not_for_a_neighbour() {
 }
 
 #[test]
+pub fn nobody_waits_for_them_once_their_page_is_freed() {
+    let (mut story, lock, item) = handed_over();
+    story.does(2, async move |t| t.just(Call::Discard(vec![item.page()..item.page().next()])).await);
+    assert_eq!(story.gets(2, item), 0);
+    story.does(1, async move |t| t.unlock(lock).await);
+    assert_eq!(story.reads(3, lock, item), 0);
+}
+
+#[test]
 fn a_barrier_does_not_let_half_a_section_outlive_its_holder() {
     for loses_machine in [false, true] {
         let (mut story, lock, item) = handed_over();

@@ -78,6 +78,7 @@ catches! {
     idle_owner: IdleNodeKeepsSavedPage by a_node_that_falls_idle_sends_home_the_pages_that_it_took_over,
     seated_bytes: SeatKeepsPublishedBytes by what_a_team_on_one_node_has_published_outlives_that_node,
     held_back_read: HeldBackBytesRead by a_reader_waits_for_the_unlock_but_not_for_a_neighbour,
+    held_back_and_freed: FreedBytesAwaited by nobody_waits_for_them_once_their_page_is_freed,
     held_back_on_a_seat: SeatHidesHeldBackBytes by the_word_of_them_passes_through_a_seat,
     held_back_by_the_dead: HeldBackBytesDieUnpublished by a_reader_finds_what_was_saved_just_before_its_holder_died,
     uncut_cycle: SectionNeverCut by a_holder_may_wait_in_any_way_for_one_that_needs_its_change saying "waited in vain",

@@ -4,6 +4,7 @@
 //! to each of its workers. So whoever learns of the hand-over asks before it uses them. Their worker takes them off the list
 //! only once they are saved and published. Its end takes them off too, and that is made known only after a round, which
 //! publishes whatever it had saved. Or else their node has [cut](super::cuts) their section, and published them itself.
+//! Nobody waits for bytes that are older than their page's tombstone, since their release cannot bring them back.
 
 use crate::context::{Context, TICK};
 use crate::types::byte_set::{ByteSet, HeldBytes};
@@ -104,11 +105,11 @@ impl HeldBack {
     /// Takes these bytes of its off the list, unless it has written them again.
     pub fn let_go(&mut self, worker: WorkerId, published: &Changes, cx: &mut Context) {
         let left = |(page, diff)| {
-            let HeldBytes { set, written, atomic } = self.own.get(&worker)?.bytes.get(&page)?.clone();
+            let HeldBytes { set, written, atomic, latest } = self.own.get(&worker)?.bytes.get(&page)?.clone();
             let mut written = written?;
             written.drop_covered(diff);
             let set = set.among(&ByteSet::of(&written));
-            Some((page, HeldBytes { atomic: atomic.among(&set), set, written: Some(written) }))
+            Some((page, HeldBytes { atomic: atomic.among(&set), set, written: Some(written), latest }))
         };
         self.announce(worker, published.iter().filter_map(left).collect(), cx);
     }
@@ -205,11 +206,18 @@ impl HeldBack {
     }
 
     /// What others than `worker` hold back of a page.
-    pub fn from(&self, worker: WorkerId, page: Page) -> impl Iterator<Item = &HeldBytes> {
+    fn from(&self, worker: WorkerId, page: Page) -> impl Iterator<Item = &HeldBytes> {
         self.known
             .iter()
             .filter(move |&(&holder, _)| holder != worker)
             .filter_map(move |(_, it)| it.get(&page))
+    }
+
+    /// The same, unless the page has been discarded since.
+    pub fn living(&self, worker: WorkerId, page: Page, cx: &Context) -> impl Iterator<Item = &HeldBytes> {
+        let tombstone = cx.dead_bytes.tombstone(page);
+        planted::bug!(FreedBytesAwaited => let tombstone = None);
+        self.from(worker, page).filter(move |held| tombstone.is_none_or(|time| held.latest > time))
     }
 
     /// What others than `worker` hold back of an aligned word.
@@ -230,9 +238,9 @@ impl HeldBack {
     }
 
     /// Whether `worker` may use these bytes, which lie within a page, and have been overwritten at the time `since`.
-    pub fn allows(&self, worker: WorkerId, range: &Range<Address>, since: Stamp) -> bool {
+    pub fn allows(&self, worker: WorkerId, range: &Range<Address>, since: Stamp, cx: &Context) -> bool {
         planted::bug!(HeldBackBytesRead => return true);
-        !self.from(worker, range.start.page()).any(|held| held.meets(offsets(range), since))
+        !self.living(worker, range.start.page(), cx).any(|held| held.meets(offsets(range), since))
     }
 }
 
