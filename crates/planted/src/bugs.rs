@@ -124,6 +124,8 @@ pub enum Bug {
     WindowOutlastsBarrier,
     /// A checkpoint is not told of a page that has been written only in windows.
     WindowStoreUntallied,
+    /// An inner section's window has bytes of an outer one, so a store of their own values goes unseen.
+    WindowShowsOuterBytes,
     /// A token leaves its node, though that has yet to write back the loose releases of other locks.
     TokenSkipsTheGate,
     /// A node that is shown another's loose release does not owe its write-back.

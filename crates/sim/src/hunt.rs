@@ -228,6 +228,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::WindowLacksOwnBytes,
     Bug::WindowOutlastsAcquire,
     Bug::WindowOutlastsBarrier,
+    Bug::WindowShowsOuterBytes,
     Bug::WindowStoreUntallied,
 ];
 

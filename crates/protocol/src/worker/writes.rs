@@ -138,6 +138,20 @@ impl Writes {
             })
     }
 
+    /// The bytes around this one whose stores need not be. There are none if its own must.
+    pub fn unwatched_around(&self, at: Address) -> Range<usize> {
+        let (page, offset) = (at.page(), at.offset());
+        let outer = self.wants_stores_to(page).then(|| self.outside(self.sections.last(), page)).flatten();
+        planted::bug!(WindowShowsOuterBytes => let outer = None::<PageDiff>);
+        outer.iter().flat_map(PageDiff::runs).fold(0..PAGE_SIZE, |around, (start, run)| {
+            match start + run.len() {
+                end if end <= offset => around.start.max(end)..around.end,
+                _ if offset < start => around.start..around.end.min(start),
+                _ => 0..0,
+            }
+        })
+    }
+
     /// How many instructions of the innermost section have been watched.
     pub fn watched(&self) -> u64 {
         self.sections.last().map_or(0, |innermost| innermost.watched)

@@ -66,6 +66,7 @@ catches! {
     lost_bindings_trusted: LostBindingsTrusted by a_section_that_outlasts_that_home_is_loose saying "wrong byte",
     page_outstays_its_token: PageOutstaysItsToken by a_bound_word_is_seen_without_its_lock_by_a_node_that_has_had_the_token saying "wrong byte",
     beside_a_span: BytesBesideASpanTakenForBound by a_write_beside_a_lock_s_span_is_loose saying "taken for bound",
+    outer_bytes_in_a_window: WindowShowsOuterBytes by an_inner_section_s_window_leaves_out_the_outer_one_s_bytes saying "wrong byte",
     outsiders_save: SavedBehindBarriers by a_barrier_of_some_shows_what_an_outsider_has_saved,
     last_copies: LastCopiesDropped by a_split_that_parts_both_copies_from_the_voters_is_waited_out,
     last_write: LastWriteInDoubt by nor_one_that_brings_back_what_the_job_had_written_before saying "a rival is missed",

@@ -3,9 +3,9 @@
 use crate::restarts::pair;
 use crate::story::{Story, after, write};
 use lockclock_memory::Address;
-use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{Consistency, OnFailure, Regime, SHARED_BASE};
+use lockclock_protocol::{LockId, WorkerId};
 use lockclock_sim::program::{Task, Thread};
 use lockclock_sim::run_restarting;
 use std::time::Duration;
@@ -55,6 +55,25 @@ pub fn a_window_that_is_opened_again_has_the_sections_own_stores() {
         })
     });
     assert_eq!(seen, 77);
+}
+
+#[test]
+pub fn an_inner_section_s_window_leaves_out_the_outer_one_s_bytes() {
+    let mut story = packed(OnFailure::Continue.into());
+    within_windows(&mut story, |story| {
+        story.does(1, async |t| {
+            t.lock(lock(0)).await;
+            t.set(word(0), 77).await;
+            t.lock(lock(1)).await;
+            t.set(word(1), 5).await;
+        })
+    });
+    story.does(1, async |t| {
+        t.set(word(0), 77).await;
+        t.unlock(lock(1)).await;
+    });
+    story.world.kill(WorkerId(1));
+    assert_eq!(story.reads(2, lock(1), word(0)), 77);
 }
 
 #[test]
