@@ -115,6 +115,10 @@ fn threads_lend_records_while_a_machine_dies() {
     outlive_a_machine(&sandbox, "--on-failure restart --checkpoint-every 300ms", 384);
 }
 
+fn bytes_sent(report: &Value) -> u64 {
+    report["bytes_by_purpose"].as_object().unwrap().values().filter_map(Value::as_u64).sum()
+}
+
 /// Each record is used only six times, so this counts the cost of binding it too. Without bindings a section sends 1,200 bytes.
 #[test]
 fn an_acquirer_is_not_sent_its_record_s_page() {
@@ -122,10 +126,49 @@ fn an_acquirer_is_not_sent_its_record_s_page() {
     sandbox.compile_marked("tests/programs/one_word.c", &["-llockclock"]);
     sandbox.run("run --nodes 3 --ranks 3 --report report -- ./one_word").success();
     let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
-    let bytes: u64 = report["bytes_by_purpose"].as_object().unwrap().values().filter_map(Value::as_u64).sum();
+    let bytes = bytes_sent(&report);
     assert_eq!(report["sections"], 12_000);
     assert!(
         bytes / 12_000 < 1000 && report["counters"]["loose_releases"].as_u64().unwrap() < 6000,
         "{report}"
     );
+}
+
+/// `bytes` are what an iteration sends under `entry`, where no lock is written back. With no bindings all releases would be loose.
+#[track_caller]
+fn habit_stays_bound(habit: &str, bytes: u64, most_loose: f64) {
+    const ITERATIONS: u64 = 1000;
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/habits.c", &[]);
+    for stride in [320, 8192] {
+        let options = "--nodes 4 --on-failure continue --failure-timeout 1h --report report";
+        let job = sandbox.run(&format!("run {options} -- ./habits {habit} {stride} {ITERATIONS}"));
+        assert_eq!(job.success(), "RIGHT\n");
+        let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+        let sent = bytes_sent(&report) / (4 * ITERATIONS);
+        let loose =
+            report["counters"]["loose_releases"].as_f64().unwrap() / report["sections"].as_f64().unwrap();
+        assert!(sent < bytes * 3 / 2 && loose < most_loose, "{habit} {stride}: {sent} bytes, {loose} loose");
+    }
+}
+
+#[test]
+fn a_key_may_be_read_before_its_lock() {
+    habit_stays_bound("key", 660, 0.25);
+}
+
+#[test]
+fn a_private_mutex_may_be_used_between_records() {
+    habit_stays_bound("private", 860, 0.15);
+}
+
+#[test]
+fn two_records_may_be_locked_at_a_time() {
+    habit_stays_bound("nested", 2060, 0.15);
+}
+
+#[test]
+fn records_may_have_read_write_locks() {
+    habit_stays_bound("rwlock", 2150, 0.3);
+    habit_stays_bound("rwlocks", 2350, 0.3);
 }
