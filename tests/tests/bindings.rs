@@ -169,6 +169,6 @@ fn two_records_may_be_locked_at_a_time() {
 
 #[test]
 fn records_may_have_read_write_locks() {
-    habit_stays_bound("rwlock", 2150, 0.3);
-    habit_stays_bound("rwlocks", 2350, 0.3);
+    habit_stays_bound("rwlock", 2150, 0.2);
+    habit_stays_bound("rwlocks", 2350, 0.2);
 }
