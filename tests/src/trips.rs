@@ -51,9 +51,18 @@ impl Counts {
 impl Constructs {
     /// Compiles a file of that folder, marked.
     pub fn new(source: &str, flags: &[&str]) -> Self {
+        Self::built(Sandbox::compile_marked, source, flags)
+    }
+
+    /// The same with clang.
+    pub fn by_clang(source: &str, flags: &[&str]) -> Self {
+        Self::built(Sandbox::compile_by_clang, source, flags)
+    }
+
+    fn built(compile: fn(&Sandbox, &str, &[&str]) -> PathBuf, source: &str, flags: &[&str]) -> Self {
         let sandbox = Sandbox::new();
         let source = format!("tests/programs/openmp/trips/{source}");
-        let program = sandbox.compile_marked(&source, &[&["-fopenmp"], flags].concat());
+        let program = compile(&sandbox, &source, &[&["-fopenmp"], flags].concat());
         Self { sandbox, program }
     }
 

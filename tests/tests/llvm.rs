@@ -1,7 +1,7 @@
 //! OpenMP programs that clang has built, and so use the interface of LLVM's and Intel's runtimes. Each must print what GCC's build does
 //! natively, since clang and libomp have faults of their own.
 
-use lockclock_tests::{Finished, Running, Sandbox, installed};
+use lockclock_tests::{Constructs, Finished, Running, Sandbox, installed};
 use std::process::Command;
 
 fn finish(command: &mut Command) -> Finished {
@@ -94,5 +94,48 @@ fn a_rank_keeps_libomps_own_threads() {
             &["-fopenmp", "-Wl,--as-needed", "-llockclock"],
         );
         assert_eq!(finish(&mut sandbox.lockclock("run --ranks 2 -- ./rank")).success(), "4950\n");
+    }
+}
+
+#[test]
+fn every_form_of_posted_update_gives_gccs_bits() {
+    is_right("posted_forms.c", &["-no-pie", "-fno-pie"], "--workers-per-node 2");
+    is_right("llvm_posted.c", &["-O0"], "");
+    is_right("llvm_posted.c", &["-O3", "-march=native"], "");
+    is_right("posted_forms.cpp", &["-std=c++17"], "--workers-per-node 2");
+}
+
+#[test]
+fn a_program_that_tests_for_exceptions_finds_them() {
+    for flag in ["-DINTRINSIC", "-DASSEMBLY"] {
+        is_right("posted_overflow.c", &[flag], "");
+    }
+}
+
+/// Each of its 600 iterations would otherwise take two locks, and that of atomics. It reads MXCSR, but only to flush denormals.
+#[test]
+fn extremes_and_fused_updates_take_no_lock() {
+    if installed(&["clang"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile_by_clang("tests/programs/openmp/llvm_posted.c", &["-fopenmp", "-march=native"]);
+        finish(&mut sandbox.lockclock("run --nodes 3 --report report.json -- ./llvm_posted proved"))
+            .success();
+        let report: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
+        assert!(report["sections"].as_u64().unwrap() < 300, "{}", report["sections"]);
+    }
+}
+
+#[test]
+fn reductions_and_posted_counters_take_no_turns() {
+    if installed(&["clang"]) {
+        Constructs::by_clang("reductions.c", &[]).take_at_most(&[
+            ("one_double", 2),
+            ("several", 2),
+            ("within_region", 2),
+            ("array", 6),
+            ("atomic_counter", 2),
+            ("critical_counter", 2),
+        ]);
     }
 }

@@ -2,13 +2,14 @@
 
 use super::calls::{Access, Calls, Operation};
 use super::escapes::private_addresses;
+use super::posting::{Changes, exceptions};
 use super::syntax::{Instruction, names, size_of, split_at_commas, type_of};
 use crate::orders::{self, ACQUIRE, SEQ_CST, VOLATILE_RELEASE};
 use crate::{handwritten, notes, text};
 use std::collections::HashSet;
 
-/// The same module, marked.
-pub fn mark(module: &str, atomic_volatile: bool) -> String {
+/// The same module, marked. `may_regroup` is what the options say of sums of floats.
+pub fn mark(module: &str, atomic_volatile: bool, may_regroup: bool) -> String {
     if module.contains(&format!("\n@{} = ", notes::BITCODE_SYMBOL)) {
         return module.into();
     }
@@ -18,13 +19,22 @@ pub fn mark(module: &str, atomic_volatile: bool) -> String {
         lines.iter().filter_map(|line| line.strip_prefix("module asm ")).map(unquoted).collect();
     let mut obstacle = handwritten::obstacle(&top_level.join("\n"));
 
+    let mut tests_exceptions = handwritten::reads_exceptions(&top_level.join("\n"));
+    let mut posted = Changes::new(may_regroup);
+    let fusing = HashSet::<&str>::from_iter(lines.iter().filter_map(|line| attributes_with_fma(line)));
+
     for (index, &line) in lines.iter().enumerate() {
+        output.extend(posted.before.remove(&index));
         let mut replacement = None;
-        if line.starts_with("define ") {
+        if let Some(changed) = posted.instead.remove(&index) {
+            replacement = Some(changed);
+        } else if line.starts_with("define ") {
             let body = lines[index + 1..].split(|&line| line == "}").next().unwrap_or_default();
             let has_volatile =
                 body.iter().any(|line| line.contains(" volatile ") || block_target(line).is_some());
             private = if has_volatile { private_addresses(body) } else { HashSet::new() };
+            tests_exceptions |= exceptions::are_tested(body);
+            posted.find(index + 1, body, line.split(' ').any(|word| fusing.contains(word)));
         } else if line.contains(" asm ") && line.starts_with("  ") {
             obstacle = obstacle.or_else(|| inline_obstacle(line));
         } else if let Some(target) = block_target(line) {
@@ -49,10 +59,19 @@ pub fn mark(module: &str, atomic_volatile: bool) -> String {
 
     let source = lines.iter().find_map(|line| line.strip_prefix("source_filename = ")).map(unquoted);
     let name = text::file_name(source.unwrap_or_default());
-    for line in notes::for_object(&name, obstacle, handwritten::reads_exceptions(module)).lines() {
+    for line in notes::for_object(&name, obstacle, tests_exceptions).lines() {
         output += &format!("module asm \"{}\"\n", line.replace('"', "\\22"));
     }
-    output + &calls.finish() + &format!("@{} = weak hidden constant i8 0\n", notes::BITCODE_SYMBOL)
+    output
+        + &calls.finish()
+        + &posted.finish()
+        + &format!("@{} = weak hidden constant i8 0\n", notes::BITCODE_SYMBOL)
+}
+
+/// The number of a group of attributes, if its functions are for a processor that multiplies and adds in one step.
+fn attributes_with_fma(line: &str) -> Option<&str> {
+    let group = regex!(r#"^attributes (#\d+) = .*"target-features"="[^"]*\+fma4?[,"]"#);
+    Some(group.captures(line)?.get(1)?.as_str())
 }
 
 fn may_synchronise(instruction: &Instruction, atomic_volatile: bool, private: &HashSet<&str>) -> bool {

@@ -4,6 +4,7 @@
 mod calls;
 mod escapes;
 mod ir;
+mod posting;
 mod syntax;
 
 use crate::step::{self, Step};
@@ -73,7 +74,7 @@ fn compile(step: &Step, scratch: &Path, atomic_volatile: bool) -> anyhow::Result
     front.arguments.retain(|argument| !EMITTERS.iter().any(|option| argument == option));
     front.with_value("-o", &module).with(["-emit-llvm", "-disable-llvm-passes"]).run()?;
 
-    text::write(&module, &ir::mark(&text::read(&module)?, atomic_volatile))?;
+    text::write(&module, &ir::mark(&text::read(&module)?, atomic_volatile, step.has("-mreassociate")))?;
 
     let mut back = step.with_value("-x", "ir").with_value("-dependency-file", "/dev/null");
     back.arguments.retain(|argument| argument != "-discard-value-names");

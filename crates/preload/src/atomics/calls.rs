@@ -5,7 +5,7 @@ use super::operations::{self, Order};
 use super::posted::{self, sections};
 use super::word::Word;
 use crate::base::stop;
-use lockclock_memory::{Address, Posting};
+use lockclock_memory::{Address, Operation, Posting};
 use lockclock_protocol::posted::{Kind, Update};
 
 /// Defines a function that is given its return address as `site`, in the register after its own arguments.
@@ -99,15 +99,45 @@ const SECOND_FACTOR: usize = 16;
 
 // For updates whose results are unused. Their operands lie at the program's stack pointer, with room to spare after them.
 with_site!("__lockclock_post", "rcx", |first: usize, operands: *const u8, posting: u32; site| -> () {
+    post(first, operands, posting, site)
+});
+
+/// The same for one word, from code that follows the usual conventions, as clang's does. `second` is the other factor of a fused update.
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __lockclock_post_word(word: usize, operand: u64, posting: u32, second: u64) {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "sub rsp, 72; .cfi_adjust_cfa_offset 72",
+        "mov [rsp], rsi; mov [rsp + {second_factor}], rcx; mov [rsp + 64], rdi",
+        "cmp dl, {fused}; jae 2f",
+        "mov ecx, edx; call {quickly}; test rcx, rcx; jnz 3f",
+        "2: mov rsi, rsp; mov rcx, [rsp + 72]; call {post}",
+        "3: add rsp, 72; .cfi_adjust_cfa_offset -72",
+        "ret",
+        ".cfi_endproc",
+        second_factor = const SECOND_FACTOR,
+        fused = const Operation::FusedAdd as u8,
+        quickly = sym posted::__lockclock_post_quickly,
+        post = sym post,
+    )
+}
+
+#[inline(always)]
+unsafe extern "C" fn post(first: usize, operands: *const u8, posting: u32, site: usize) {
     let Some(Posting { operation, bytes, lanes, is_associative, .. }) = Posting::decode(posting) else {
         if posting == Posting::REFUSED {
-            stop(format_args!("combined a reduction into another place than it read from; make that reduction by itself"));
+            stop(format_args!(
+                "combined a reduction into another place than it read from; make that reduction by itself"
+            ));
         }
         stop(format_args!("ran code that a later release of lockclock has compiled; compile it again"));
     };
     let rounding = if operation.is_floating() { posted::rounding() } else { Some(Default::default()) };
     let kind = Kind::new(operation, bytes, rounding.unwrap_or_default());
-    let read = move |offset: usize| u128::from(operands.add(offset).cast::<u64>().read_unaligned());
+    // SAFETY: the caller has put them there.
+    let read =
+        move |offset: usize| u128::from(unsafe { operands.add(offset).cast::<u64>().read_unaligned() });
     let operand = move |lane: usize| match operation.is_fused() {
         true => read(0) & u128::from(u64::MAX >> (64 - 8 * bytes)) | read(SECOND_FACTOR) << (8 * bytes),
         false => read(lane * bytes),
@@ -119,7 +149,7 @@ with_site!("__lockclock_post", "rcx", |first: usize, operands: *const u8, postin
     if rounding.is_none() || !posted::post(&update, operands.addr()) {
         update_now(update, site);
     }
-});
+}
 
 #[inline(never)]
 fn update_now(update: Update, site: usize) {

@@ -45,9 +45,11 @@ static void within_region(int round) {
     }
 }
 
+/* clang 14 gives threads no copies of what a global points to. */
 static void array(int round) {
-#pragma omp parallel reduction(+ : image[ : IMAGE])
-    for (long i = 0; i < IMAGE; i++) image[i] += 1 + (i + round) % 3;
+    float *sums = image;
+#pragma omp parallel reduction(+ : sums[ : IMAGE])
+    for (long i = 0; i < IMAGE; i++) sums[i] += 1 + (i + round) % 3;
     static float expected;
     CHECK(image[IMAGE / 2] == (expected += omp_get_max_threads() * (1 + (IMAGE / 2 + round) % 3)));
 }

@@ -9,6 +9,7 @@ pub mod sections;
 
 pub use notices::{before_first_section, begin_first_section, commons};
 pub use own_thread::{OwnThread, rounding, run};
+pub use pen::__lockclock_post_quickly;
 
 use super::{kept, off_shared_stack, runs, ticks};
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, MAIN, Solo, me};
@@ -149,7 +150,8 @@ pub fn note_libraries() {
     let is_such = |(index, file): (usize, &image::Object)| {
         let has_note =
             || note::in_segments(file.notes(), note::TESTS_EXCEPTIONS).is_some_and(|it| !it.is_empty());
-        (index == 0 || file.imports(c"__lockclock_post")) && TESTS.iter().any(|name| file.imports(name))
+        (index == 0 || file.imports(c"__lockclock_post") || file.imports(c"__lockclock_post_word"))
+            && TESTS.iter().any(|name| file.imports(name))
             || has_note()
     };
     TESTS_EXCEPTIONS.set(runtime::privately(|| image::objects().iter().enumerate().any(is_such)));

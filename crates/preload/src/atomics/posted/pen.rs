@@ -51,7 +51,7 @@ static PLACES_USED: Solo<Vec<usize>> = Solo::new();
 /// `rcx` if it has not taken the update, and keeps all other registers and the flags.
 #[unsafe(naked)]
 #[unsafe(no_mangle)]
-unsafe extern "C" fn __lockclock_post_quickly() {
+pub unsafe extern "C" fn __lockclock_post_quickly() {
     naked_asm!(
         ".cfi_startproc",
         "push rax; .cfi_adjust_cfa_offset 8",

@@ -1,0 +1,98 @@
+//! Additive sections: those of `critical`, and those in which reductions are merged, if all that they do is update.
+//!
+//! Such a section runs without its lock, so it must not load what another section may have stored. A `critical` may load only variables
+//! that no other thread can reach. A merge's other loads are of the thread's private copies, since a combiner of the user's is a call.
+
+use super::Site;
+use super::function::{Function, is_pure, is_remark, value_of};
+use crate::clang::syntax::split_at_commas;
+use std::collections::{BTreeSet, HashSet};
+
+pub struct Section<'a> {
+    /// The operand that names a `critical`. A merge has none.
+    pub name: Option<&'a str>,
+    pub sites: Vec<Site<'a>>,
+}
+
+/// The section that the call at this line begins, if it is additive. `private` has the addresses that no other thread can reach.
+pub fn section<'a>(function: &Function<'a>, call: usize, private: &HashSet<&str>) -> Option<Section<'a>> {
+    let begin =
+        regex!(r"^  (?:%\S+ = )?call \w+ @__kmpc_(critical|reduce)(?:_with_hint|_nowait)?\((.*)\)[^()]*$");
+    let [kind, arguments] = begin.captures(function.lines[call])?.extract().1;
+    let (name, entry, first) = match kind {
+        "critical" => (Some(*split_at_commas(arguments).get(2)?), call, call + 1),
+        // The switch on its result follows, and the runtime always chooses the first case.
+        _ => (None, call + 2, function.target(function.lines.get(call + 2)?.strip_prefix("    i32 1, ")?)?),
+    };
+    let lines = explore(function, first, &format!("@__kmpc_end_{kind}"))?;
+    let starts = lines.iter().filter(|&&at| at != call + 1 && function.block(at).start == at);
+    starts.flat_map(|&at| function.entries(at)).all(|at| at == entry || lines.contains(&at)).then_some(())?;
+
+    let accesses = |opcode| {
+        let is_shared = move |at: &&usize| {
+            function
+                .at(**at)
+                .is_some_and(|it| it.opcode == opcode && !private.contains(value_of(it.operands[1])))
+        };
+        lines.iter().filter(is_shared).copied()
+    };
+    let mut sites = Vec::new();
+    for at in accesses("store") {
+        let (stored, address) = (function.at(at)?.operands[0], function.at(at)?.operands[1]);
+        let is_old = |old: &str| function.source(old) == Some(function.place(address));
+        let update = function.arithmetic(stored, is_old).filter(|it| function.block(at).contains(&it.at));
+        let update = update.or_else(|| function.extreme(at))?;
+        let loads = update.olds.iter().map(|old| function.definition(old, &["load"]).map(|it| it.0));
+        let loads =
+            Option::<Vec<_>>::from_iter(loads).filter(|loads| loads.iter().all(|it| lines.contains(it)))?;
+        // A merge's targets are different variables. Those of a `critical` may be one.
+        (name.is_none() || !accesses("store").any(|other| (loads[0]..at).contains(&other))).then_some(())?;
+        (function.block(update.at).contains(&loads[0])).then_some(())?;
+        // An extreme's address may be defined only later, and that of its first load is the same.
+        let address = function.at(loads[0])?.operands[1];
+        sites.push(Site::new(update, address, stored.split(' ').next()?, [&loads[..], &[at]].concat())?);
+    }
+    let is_old = |at| sites.iter().any(|site| site.accesses.contains(&at));
+    (!sites.is_empty() && (name.is_none() || accesses("load").all(is_old))).then_some(Section { name, sites })
+}
+
+/// The calls that begin and end a merge at this line, if they wait for the team although nothing but a barrier follows.
+pub fn needless_wait(function: &Function, call: usize, private: &HashSet<&str>) -> Option<Vec<usize>> {
+    function.lines[call].contains(" call i32 @__kmpc_reduce(").then_some(())?;
+    let (_, [label]) =
+        regex!(r"^  switch .*, (label \S+) \[$").captures(function.lines.get(call + 1)?)?.extract();
+    let sequel = function.target(label)?;
+    let is_shared_store = |&at: &usize| {
+        function.at(at).is_some_and(|it| it.opcode == "store" && !private.contains(value_of(it.operands[1])))
+    };
+    let ends = function.entries(sequel).into_iter().filter(|&at| at != call + 1).map(|branch| branch - 1);
+    let calls = Vec::from_iter([call].into_iter().chain(ends));
+    let is_end = |&at: &usize| function.lines[at].starts_with("  call void @__kmpc_end_reduce(");
+    (calls[1..].iter().all(is_end)
+        && !explore(function, sequel, "@__kmpc_barrier(")?.iter().any(is_shared_store))
+    .then_some(calls)
+}
+
+/// The lines from `first` on. `None` if they do anything but compute, load and store, or can be left otherwise than by a call of `end`.
+fn explore(function: &Function, first: usize, end: &str) -> Option<BTreeSet<usize>> {
+    let (mut lines, mut ahead) = (BTreeSet::new(), vec![first]);
+    while let Some(at) = ahead.pop() {
+        let line = function.lines.get(at)?;
+        if line.contains(end) || !lines.insert(at) {
+            continue;
+        }
+        match function.at(at) {
+            _ if is_remark(line) || line.starts_with("  call void @llvm.stackrestore") => ahead.push(at + 1),
+            Some(branch) if branch.opcode == "br" => {
+                for label in branch.operands.iter().filter(|it| it.starts_with("label ")) {
+                    ahead.push(function.target(label)?);
+                }
+            }
+            Some(it) if is_pure(it) || matches!(it.opcode, "load" | "store") && it.modifiers.is_empty() => {
+                ahead.push(at + 1)
+            }
+            _ => return None,
+        }
+    }
+    Some(lines)
+}
