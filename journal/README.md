@@ -6,6 +6,34 @@ as it then was; [ARCHITECTURE.md](../docs/internals/ARCHITECTURE.md) describes i
 
 The folder [bugs](bugs) has a short file for each bug that has been mended since version 0.3.0.
 
+## The key decisions, in the order in which to read them
+
+1. [The baseline](01-baseline.md): where the project began.
+2. [Reliable links, and one recovery path](02-one-recovery-path.md): one path of recovery, whatever failed.
+3. [Leases come from a majority of the voters, not from their leader](16-leases-from-a-majority.md): when a machine may be given up.
+4. [One image for each node](86-one-image-for-each-node.md): a node's workers share pages through the hardware.
+5. [A page that several nodes write stays with all of them](320-pages-that-several-nodes-write.md): stencils whose slabs share pages.
+6. [One predictor](321-one-predictor.md): what a fault fetches ahead.
+7. [A team's nodes meet among themselves](90-meshes.md): barriers in one hop.
+8. [A witness, for tokens that stay](119-witnesses.md): a saved unlock in two hops.
+9. [Three regimes](292-three-regimes.md): why there are three modes.
+10. [POSIX's answer by default](700-posix-by-default.md): why the default is the strong ordering.
+11. [Debts and bindings: POSIX's answer at the cost of one lock's bytes](2710-debts-and-bindings.md): how that costs no more than the weak one.
+12. [Windows: using some bytes of a page that stays absent](2730-windows.md): locks that share a page.
+13. [How the compiler wrapper makes atomics calls](1300-making-atomics-calls.md): why programs are compiled by a wrapper.
+14. [Unknown code](1320-unknown-code.md): what happens to all other code.
+15. [Chunks and fresh memory take no lock](2750-the-runtimes-own-locks.md): no turn for each thread.
+16. [Posted updates](2770-posted-updates.md): reductions and atomic additions.
+17. [Finding races as diffs are merged](2540-finding-races-as-diffs-are-merged.md): races that one machine forgives.
+18. [Going back, from outside the job](120-going-back.md): checkpoints, with a protocol that knows nothing of them.
+19. [The tally: going back only on proof](2560-the-tally.md): going back only on proof.
+20. [2810. Five monitors and a tree, and still a vote for every member](2810-monitors-and-a-tree.md): a thousand machines.
+21. [2831. Copysets across racks](2831-copysets-across-racks.md): losing a rack.
+22. [Which disk is right](47-which-disk-is-right.md): resuming from disks.
+23. [An oracle that makes programs race-free](11-the-oracle.md): how the simulator knows the right answer.
+24. [One queue of tests](2701-one-queue-of-tests.md): how the tests are run.
+25. [Where the main job's time goes, with bindings and posted updates](2870-where-the-time-goes-after-bindings.md): what is still slow.
+
 ## Designs that were replaced
 
 Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The entries that it overtook are marked below.
@@ -28,7 +56,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | recognising a box like the last | nothing ([483](483-shots-on-real-machines.md#what-went-again)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
 
-## Start here
+## Foundations
 
 - [The baseline](01-baseline.md)
 - [Reliable links, and one recovery path](02-one-recovery-path.md)
