@@ -536,6 +536,20 @@ fn the_cpp_library_works() {
     Program::with_flags("standard.cpp", &["-std=c++17"]).compare("", "").success();
 }
 
+/// The tasks write 256 MB in all, within the `pthread_once` by which their futures are set.
+#[test]
+fn what_a_task_of_std_async_writes_for_itself_is_not_sent() {
+    if !installed(&["c++"]) {
+        return;
+    }
+    let program = Program::with_flags("async_tasks.cpp", &["-std=c++17"]);
+    for on_failure in ["stop", "restart"] {
+        program.compare(&format!("--on-failure {on_failure} --report report.json"), "").success();
+        let sent = wire_bytes(&program);
+        assert!(lockclock_tests::builds_are_plain() || sent < 32 << 20, "{sent} bytes with {on_failure}");
+    }
+}
+
 #[test]
 fn a_c_program_may_load_a_cpp_library() {
     if !installed(&["c++"]) {

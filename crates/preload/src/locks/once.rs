@@ -3,6 +3,8 @@
 //! Each is a word under a lock at its own address. The initialiser runs in that lock's section, so if its
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
+//! Where no death is outlived, `pthread_once` only [says in the word](RUNNING) that its initialiser runs, and leaves the section for that time:
+//! C++ runs the whole task of `std::async` or `std::packaged_task` as one, and a section's writes are copied, compared and sent.
 //! Code that tests a guard inline does so by a plain load, so the byte that it tests is set only before a program's first thread.
 
 use super::{name_of, private_guard};
@@ -15,9 +17,9 @@ use crate::synchronisation;
 use crate::synchronisation::synchronise;
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
-use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::{Consistency, Mode};
+use lockclock_protocol::{CondId, LockId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::arch::naked_asm;
 use std::cell::Cell;
@@ -32,6 +34,8 @@ const CONTINUE_UNWIND: c_int = 8;
 const SERIAL_BITS: u32 = 16;
 /// Marks from here on come from [`COMMON_MARKS`], for workers that have run out of their own, or have none.
 const FIRST_COMMON_MARK: u32 = 1 << 31;
+/// No thread's mark, since those count from one. libc takes it for a word that is not yet done, as a child must.
+const RUNNING: u32 = 1 << SERIAL_BITS;
 
 // SAFETY: zero means that none has been used.
 static COMMON_MARKS: Record<u32> = unsafe { Record::at(Place::OnceMarks) };
@@ -72,20 +76,40 @@ unsafe fn begin(word: *mut u32) -> bool {
     if has_seen(word.addr(), read()) {
         return false;
     }
-    let bytes = word.addr()..word.wrapping_add(1).addr();
-    cuts::lock_when_free(&[bytes], LockId(name_of(word)), |call| {
-        if synchronise(call).is_err() {
-            stop(format_args!("began an initialisation from within itself, at {word:p}"));
+    enter(word);
+    while is_running(read()) {
+        if STATE.with(|state| state.running.contains(&(this_thread(), word.addr()))) {
+            stop_at_recursion(word);
         }
-    });
-    INITIALISERS.with(|running| running.push((this_thread(), LockId(name_of(word)))));
-    GUARDS.set(GUARDS.get() + 1);
+        let (cond, lock) = (CondId(name_of(word)), LockId(name_of(word)));
+        // A signal's handler may end the wait early.
+        _ = synchronise(Call::Wait { cond, lock, publishes: false });
+    }
     let mark = read();
     if mark != 0 {
         STATE.with(|state| state.seen.insert(word.addr(), mark));
         leave(word);
     }
     mark == 0
+}
+
+fn enter(word: *mut u32) {
+    let bytes = word.addr()..word.wrapping_add(1).addr();
+    cuts::lock_when_free(&[bytes], LockId(name_of(word)), |call| {
+        if synchronise(call).is_err() {
+            stop_at_recursion(word);
+        }
+    });
+    INITIALISERS.with(|running| running.push((this_thread(), LockId(name_of(word)))));
+    GUARDS.set(GUARDS.get() + 1);
+}
+
+fn stop_at_recursion(word: *mut u32) -> ! {
+    stop(format_args!("began an initialisation from within itself, at {word:p}"))
+}
+
+fn is_running(mark: u32) -> bool {
+    mark == RUNNING && ACTIVE.get()
 }
 
 /// Whether this worker has read this mark in this word under its lock.
@@ -205,7 +229,7 @@ unsafe fn choose(once: *mut u32) -> Once {
         0
     }
     // SAFETY: the caller's pointer is good. libc would not know its parent's mark.
-    if is_child() && unsafe { *once } != 0 {
+    if is_child() && unsafe { *once != 0 && !is_running(*once) } {
         return done;
     } else if !is_ours(once) {
         return next!(fn pthread_once(*mut u32, extern "C" fn()) -> c_int);
@@ -215,6 +239,11 @@ unsafe fn choose(once: *mut u32) -> Once {
         return done;
     }
     STATE.with(|state| state.running.push((this_thread(), once as usize)));
+    if ACTIVE.get() && !runtime::welcome().job.outlives_workers() && !single_thread::is_single() {
+        // SAFETY: the caller's pointer is good.
+        unsafe { once.write_volatile(RUNNING) };
+        leave(once);
+    }
     initialise
 }
 
@@ -236,11 +265,19 @@ unsafe extern "C" fn initialise(once: *mut u32, initialiser: extern "C" fn()) ->
     )
 }
 
+/// The word of the initialiser that has just ended. It is zero and its lock is held, as when that began.
 fn innermost() -> *mut u32 {
     let take = |State { running, .. }: &mut State| {
         Some(running.remove(running.iter().rposition(|it| it.0 == this_thread())?).1)
     };
-    STATE.with(take).expect("an initialiser is running") as _
+    let word = STATE.with(take).expect("an initialiser is running") as *mut u32;
+    if !INITIALISERS.with(|running| running.contains(&(this_thread(), LockId(name_of(word))))) {
+        enter(word);
+        // SAFETY: the pointer is the one that `pthread_once` was given.
+        unsafe { word.write_volatile(0) };
+        synchronisation::signal(CondId(name_of(word)), true);
+    }
+    word
 }
 
 extern "C" fn returned() -> c_int {
