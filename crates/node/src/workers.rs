@@ -283,7 +283,8 @@ impl Workers {
         let (_, status) = waitpid(Some(pid), WaitOptions::NOHANG).ok()??;
         let exit =
             status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
-        let has_vanished = self.wrapped_program(&self.workers[&id]).is_some();
+        let has_vanished =
+            self.unannounced(&self.workers[&id]).is_some_and(|it| it.process != pid || it.may_have_stores);
         let has_script_failed = exit != Exit::Status(0) && self.is_script_running_on(&self.workers[&id]);
         let (worker, requests) = self.remove(id);
         let is_untold = exit == Exit::Status(0) || worker.is_given_up;
@@ -316,8 +317,13 @@ impl Workers {
     /// A rank's program, if the node's child has started it, and its end would now be a death.
     fn wrapped_program(&self, worker: &Worker) -> Option<Taker> {
         let child = worker.process.as_ref()?.pid;
+        self.unannounced(worker).filter(|it| it.process != child)
+    }
+
+    /// A rank's program, if it has not said that it is about to end.
+    fn unannounced(&self, worker: &Worker) -> Option<Taker> {
         let is_in_job = self.has_ranks && self.stopping.is_none() && !worker.activity.leaving;
-        self.switchboard.taker(worker.line).filter(|it| is_in_job && it.process != child && !it.is_parting)
+        self.switchboard.taker(worker.line).filter(|it| is_in_job && !it.is_parting)
     }
 
     /// Ends the scripts whose programs have died.

@@ -121,7 +121,8 @@ pub fn guard_foreign_locks() {
 /// The functions for which the loader has preferred libc's to ours, as it does if this library was loaded for another's sake.
 /// With them come the [`wrappers`].
 ///
-/// Where it has preferred a third file's, that stays, unless it is a lock's. A rank's allocator and loader are libc's anyway.
+/// Where it has preferred a third file's, that stays, unless it is a lock's. A rank's allocator and loader are libc's anyway,
+/// but what that loads must be seen.
 fn stand_ins() -> StandIns {
     let objects = image::objects();
     let own = objects.iter().position(image::Object::is_this_library).expect("it is loaded");
@@ -131,8 +132,8 @@ fn stand_ins() -> StandIns {
     let is_locking = |name: &CStr| LOCKING.iter().any(|start| name.to_bytes().starts_with(start.as_bytes()));
     let is_wanted = |(name, StandIn { real, .. }): &(&CStr, StandIn)| {
         let text = name.to_string_lossy();
-        let is_libcs_anyway =
-            text.starts_with("dl") || ["alloc", "memalign", "free"].iter().any(|part| text.contains(part));
+        let is_libcs_anyway = text.starts_with("dl") && text != "dlopen"
+            || ["alloc", "memalign", "free"].iter().any(|part| text.contains(part));
         // SAFETY: the name is a C string.
         let is_libcs = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr() == *real;
         // libc's table of symbols leads here, for whoever gets past a namesake.

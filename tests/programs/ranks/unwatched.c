@@ -35,6 +35,26 @@ static void raw_exec(void) {
     EQUAL(list->entries[0], 7 * list->length);
 }
 
+/* Rank 0 stores to a page that its sections have used, and ends in a thread whose system calls are never trapped. */
+static void *store_and_end(void *total) {
+    *(volatile long *)total = 7;
+    if (size) __asm__ volatile("syscall" : : "a"(SYS_exit_group), "D"(0));
+    return (void *)syscall(SYS_execve, "/bin/true", (char *[]){"true", NULL}, environ);
+}
+
+static void last_store(void) {
+    struct { pthread_mutex_t mutex; char gap[5000]; volatile long count, total; } *sums = region("sums", sizeof *sums);
+    BARRIER();
+    if (rank == 0) {
+        pthread_t ender;
+        for (int i = 0; i < 100; i++) OK(pthread_mutex_lock(&sums->mutex)), sums->count++, OK(pthread_mutex_unlock(&sums->mutex));
+        OK(pthread_create(&ender, NULL, store_and_end, (void *)&sums->total));
+        pthread_join(ender, NULL);
+    }
+    BARRIER();
+    EQUAL(sums->total, 7);
+}
+
 enum { PERIOD_MS = 20, SLOW_TICKS = 3 };
 
 static timer_t timer;
@@ -73,4 +93,4 @@ static void closed_input(void) {
     if (rank == 0) EQUAL(errno, EBADF), EQUAL(open("/dev/null", O_RDONLY), 0);
 }
 
-MAIN(CASE(raw_exit), CASE(raw_exec), CASE(closed_input), CASE(timer_set_again))
+MAIN(CASE(raw_exit), CASE(raw_exec), CASE(last_store), CASE(closed_input), CASE(timer_set_again))

@@ -28,6 +28,15 @@ fn so_does_a_raw_exec_in_a_cut_section_of_a_job_that_outlives_its_ranks() {
 }
 
 #[test]
+fn a_store_before_a_raw_end_is_seen_or_the_job_stops() {
+    let job = |case| run("unwatched", case, "--ranks 2", MECHANISMS[0]);
+    assert_eq!(job("last_store").success(), "ok\n", "by libc's `syscall`");
+    let job = job("last_store 1");
+    let has_stopped = job.status.code() == Some(70) && job.stderr.contains("an exit_group in assembly");
+    assert!(has_stopped || job.success() == "ok\n");
+}
+
+#[test]
 fn a_timer_that_is_set_again_has_no_overruns_from_its_last_use() {
     passes("unwatched", "timer_set_again", 2, 1);
     passes("unwatched", "timer_set_again 1", 2, 1);

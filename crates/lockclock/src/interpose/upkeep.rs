@@ -10,6 +10,8 @@ use std::ops::Range;
 use std::sync::OnceLock;
 
 static ON_NEW_CODE: OnceLock<fn(Range<usize>)> = OnceLock::new();
+/// The first part of a loaded file that the program has made executable before that was set.
+static REWRITTEN: OnceLock<Range<usize>> = OnceLock::new();
 
 /// A threads program's system calls are trapped, and dealt with there.
 fn is_ranks_own() -> bool {
@@ -31,6 +33,7 @@ pub fn refuse(call: &str) -> ! {
 /// Has `see_to` run whenever a rank's program has made memory executable. It is given the addresses, if they were mapped before.
 pub fn on_new_code(see_to: fn(Range<usize>)) {
     ON_NEW_CODE.get_or_init(|| see_to);
+    REWRITTEN.get().cloned().into_iter().for_each(see_to);
 }
 
 /// Whether a call that asks for this `access` must be made by way of [`granting`].
@@ -41,7 +44,15 @@ pub fn makes_code(access: c_int) -> bool {
 /// Has `call` give private memory this `access`.
 pub fn granting<T>(access: c_int, mapped: Range<usize>, call: impl FnOnce() -> T) -> T {
     let result = call();
-    ON_NEW_CODE.get().filter(|_| makes_code(access)).inspect(|see_to| see_to(mapped));
+    // SAFETY: all zeroes is a description, which `dladdr` fills.
+    let is_files = || unsafe { libc::dladdr(mapped.start as _, &mut std::mem::zeroed()) } != 0;
+    match ON_NEW_CODE.get() {
+        Some(see_to) if makes_code(access) => see_to(mapped),
+        None if access & libc::PROT_EXEC != 0 && (!runtime::joined() || is_ranks_own()) && is_files() => {
+            REWRITTEN.get_or_init(|| mapped);
+        }
+        _ => {}
+    }
     result
 }
 

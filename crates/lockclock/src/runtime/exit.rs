@@ -128,8 +128,9 @@ pub(super) fn is_worker() -> bool {
 
 /// For a rank that may be about to end without leaving. Its node will publish what is in the image then, but its
 /// latest unlocked writes may be in private copies.
-fn hand_in() {
+pub fn hand_in() {
     if is_worker() && ON_END.get().is_none() {
+        with_driver(|driver| driver.show_handing_in());
         turns::await_open_sections();
     }
     if is_worker() && ON_END.get().is_none() && FAREWELL.get().is_none() && !is_in_call() {
@@ -188,6 +189,7 @@ pub fn part(status: c_int) {
         return;
     }
     if status & 0xFF == 0 && is_worker() && ON_END.get().is_none() {
+        with_driver(|driver| driver.show_handing_in());
         // The rest of a section that is discarded would count as unlocked writes, and so would a handler's stores in it.
         turns::close();
         signals::handle_no_more();

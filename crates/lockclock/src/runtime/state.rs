@@ -127,7 +127,10 @@ pub(super) fn with_driver<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
     let driver = &runtime().driver;
     privately(|| {
         DRIVING.set(true);
-        let result = work(&mut driver.lock().expect("a panic in the runtime aborts"));
+        let mut driver = driver.lock().expect("a panic in the runtime aborts");
+        let result = work(&mut driver);
+        driver.show_stores();
+        drop(driver);
         DRIVING.set(false);
         result
     })

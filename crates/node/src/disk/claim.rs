@@ -42,7 +42,7 @@ struct Held {
     directory: File,
     /// Who this user is to the file system, which may not go by the process's own id.
     user: u32,
-    _lock: File,
+    lock: File,
 }
 
 /// Makes what was written to a file or directory durable. Some file systems have no way to, and none to lose it.
@@ -51,6 +51,11 @@ pub fn sync(file: &File) -> io::Result<()> {
         Err(Errno::INVAL | Errno::NOTSUP) => Ok(()),
         outcome => Ok(outcome?),
     }
+}
+
+/// In nanoseconds. Nobody can set it.
+pub fn time_of_change(status: &std::fs::Metadata) -> u128 {
+    Duration::new(status.ctime().max(0) as u64, status.ctime_nsec() as u32).as_nanos()
 }
 
 fn open_in(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
@@ -68,7 +73,7 @@ impl Held {
         let (lock, start) = (open_in(&directory, LOCK, OFlags::RDWR | OFlags::CREATE)?, Instant::now());
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { directory, user, _lock: lock }),
+                Ok(()) => return Ok(Self { directory, user, lock }),
                 Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
                     std::thread::sleep(LOCK_POLL)
                 }
@@ -119,6 +124,11 @@ impl Claim {
     /// Those of its files.
     pub fn names(&self) -> io::Result<Vec<String>> {
         self.held.get().map_or(Ok(Vec::new()), Held::names)
+    }
+
+    /// When its lock's file last changed, in nanoseconds. No job changes that, but a copy over the folder does.
+    pub fn seal(&self) -> io::Result<u128> {
+        Ok(time_of_change(&self.held.get().ok_or(ErrorKind::NotFound)?.lock.metadata()?))
     }
 
     /// Opens one of them.

@@ -1,6 +1,6 @@
 //! A node's folder of `--data`: numbered files, in a folder that it has claimed.
 
-use super::claim::{Claim, FolderError};
+use super::claim::{Claim, FolderError, time_of_change};
 use lockclock_protocol::Slot;
 use lockclock_protocol::disk::Folder;
 use rustix::fs::OFlags;
@@ -8,12 +8,14 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Zeroes written ahead of the log. A sync of blocks that a file already has need not wait for the file
 /// system's own journal. A large write is not worth doing twice.
 const PADDING: usize = 1 << 20;
 const SMALL_WRITE: usize = PADDING / 16;
+/// A write gives a file both of its times, which some file systems round by so much.
+const COARSEST_TICK: Duration = Duration::from_secs(2);
 /// What a file is called until it is whole.
 const DRAFT: &str = "draft";
 
@@ -72,7 +74,14 @@ impl Folder for DataFolder {
     fn birth(&mut self, file: u64) -> io::Result<u128> {
         let status = self.claim.open(&name_of(file), OFlags::PATH)?.metadata()?;
         let made = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(made.filter(|time| !time.is_zero()).map_or(status.ino().into(), |time| time.as_nanos()))
+        let own = made.filter(|time| !time.is_zero()).map_or(status.ino().into(), |time| time.as_nanos());
+        Ok(own | self.claim.seal()? << u64::BITS)
+    }
+
+    fn is_backdated(&mut self, file: u64) -> io::Result<bool> {
+        let status = self.claim.open(&name_of(file), OFlags::PATH)?.metadata()?;
+        let written = status.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        Ok(time_of_change(&status) > (written + COARSEST_TICK).as_nanos())
     }
 
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()> {

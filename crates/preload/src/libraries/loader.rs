@@ -86,7 +86,14 @@ pub(super) unsafe fn open_for(caller: usize, name: *const c_char, mode: c_int) -
 pub(super) fn original(function: &Next) -> usize {
     let find = |name: &CStr| {
         let mut later = image::objects().into_iter().skip_while(|object| !object.is_this_library()).skip(1);
-        beyond_namesakes(name).or_else(|| later.find_map(|it| it.symbol(name))).expect("libc has it") as _
+        // A rank may have loaded this library after libc.
+        let earlier = || {
+            image::objects().iter().rev().filter(|it| !it.is_this_library()).find_map(|it| it.symbol(name))
+        };
+        beyond_namesakes(name)
+            .or_else(|| later.find_map(|it| it.symbol(name)))
+            .or_else(earlier)
+            .expect("libc has it") as _
     };
     function.found_by(|name| lockclock::runtime::privately(|| find(name))).addr()
 }

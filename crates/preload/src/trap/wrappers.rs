@@ -236,6 +236,10 @@ fn by_number(frame @ &[number, a, b, c, d, e, _, f]: &Frame, real: usize) -> Emu
             runtime::part(a as c_int);
             return None;
         }
+        SYS_execve | SYS_execveat if !is_rank() => {
+            runtime::hand_in();
+            return staged();
+        }
         SYS_fcntl if !LOCKING_COMMANDS.contains(&(b as c_int)) => return staged(),
         SYS_fcntl | SYS_flock => kernel_locks::note_descriptor(a as c_int),
         SYS_semop | SYS_semtimedop | SYS_msgsnd | SYS_msgrcv | SYS_mq_timedsend | SYS_mq_timedreceive => {}

@@ -266,7 +266,9 @@ pub enum Exit {
     #[display("was lost with its machine")]
     MachineLost,
     /// With status 0, though the rank had used the job and had not left it.
-    #[display("ended without leaving the job, as when a script goes on after its program has been killed")]
+    #[display(
+        "ended without leaving the job, as by an exit_group in assembly, or when a script goes on after its program has been killed"
+    )]
     Vanished,
 }
 

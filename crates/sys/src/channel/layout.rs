@@ -36,6 +36,8 @@ pub(super) struct Wires {
     pub process: AtomicU32,
     /// Not zero from when that is about to end well, though it cannot leave the job, until its next call.
     pub is_parting: AtomicU32,
+    /// The number of a [`super::Stores`].
+    pub stores: AtomicU32,
     /// The [namespace](crate::process::namespace_of_ids) in which that id counts. It is stored last.
     pub namespace: AtomicU64,
     pub to_node: Ring,

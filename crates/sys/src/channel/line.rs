@@ -128,6 +128,13 @@ impl Line {
         self.wires.is_parting.store(1, SeqCst);
     }
 
+    /// Says what its end would do to its stores.
+    pub fn show_stores(&self, stores: super::Stores) {
+        if ![stores as u32, super::Stores::HandedIn as u32].contains(&self.wires.stores.load(Relaxed)) {
+            self.wires.stores.store(stores as u32, Relaxed);
+        }
+    }
+
     /// Which marks the node wants.
     pub fn wanted_marks(&self) -> Wanted {
         let number = self.board.wanted_marks.load(Relaxed);

@@ -49,6 +49,19 @@ pub struct Taker {
     pub namespace: u64,
     /// Whether it has said that it is [about to end](Line::show_parting).
     pub is_parting: bool,
+    /// Whether its end could take [stores](Stores::MayBePrivate) with it.
+    pub may_have_stores: bool,
+}
+
+/// What becomes of a rank's stores outside sections if it ends without passing the runtime.
+#[derive(Clone, Copy)]
+pub enum Stores {
+    /// Its node has them.
+    Shown,
+    /// They may be in private copies, and are then lost.
+    MayBePrivate,
+    /// It has passed the runtime on its way out. This is for good.
+    HandedIn,
 }
 
 /// The other end wrote something that is no message. Nothing more can be read from that line.

@@ -282,7 +282,8 @@ impl Switchboard {
         let wires = &self.lines[line.0].as_ref()?.wires;
         let namespace = wires.namespace.load(SeqCst);
         let process = Pid::from_raw(i32::try_from(wires.process.load(SeqCst)).ok()?)?;
-        Some(Taker { process, namespace, is_parting: wires.is_parting.load(SeqCst) != 0 })
+        let may_have_stores = wires.stores.load(SeqCst) == super::Stores::MayBePrivate as u32;
+        Some(Taker { process, namespace, is_parting: wires.is_parting.load(SeqCst) != 0, may_have_stores })
     }
 
     /// Has the workers that start from now on leave marks.

@@ -26,7 +26,7 @@ use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
 use lockclock_protocol::types::labels::Labels;
 use lockclock_protocol::worker::{Arrival, Stance, Worker};
-use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Wanted};
+use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Stores, Wanted};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
@@ -282,6 +282,19 @@ impl Driver {
 
     pub fn show_parting(&self) {
         self.line.show_parting();
+    }
+
+    /// Keeps the node told of what an end that passes no code of the runtime's would lose.
+    pub fn show_stores(&self) {
+        self.line.show_stores(if self.worker.may_store_privately() {
+            Stores::MayBePrivate
+        } else {
+            Stores::Shown
+        });
+    }
+
+    pub fn show_handing_in(&self) {
+        self.line.show_stores(Stores::HandedIn);
     }
 
     pub fn is_in_call(&self) -> bool {

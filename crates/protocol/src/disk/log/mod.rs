@@ -25,8 +25,12 @@ use std::io;
 pub trait Folder {
     /// Every file's number and length, in order of number.
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>>;
-    /// A number that a file keeps for as long as it exists, and that no copy of it has.
+    /// A number that a file keeps for as long as it exists, and that no copy of it has. A copy over its whole folder changes that too.
     fn birth(&mut self, file: u64) -> io::Result<u128>;
+    /// Whether a file has been given an earlier time than that of its last change, as by a copy over it. Not every folder can tell.
+    fn is_backdated(&mut self, _file: u64) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Fills `bytes` from a file.
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     /// Makes a new file, durably. After a crash it is whole or absent.
@@ -105,7 +109,7 @@ impl<F: Folder> Log<F> {
         };
         (self.end, self.tail) = (end, Some(tail));
         if let Some((segment, birth)) = image.born {
-            image.is_copied = self.folder.birth(segment)? != birth;
+            image.is_copied = self.folder.birth(segment)? != birth || self.folder.is_backdated(segment)?;
         }
         Ok(image)
     }
