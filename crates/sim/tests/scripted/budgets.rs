@@ -180,3 +180,31 @@ fn a_token_serves_all_who_were_waiting_when_it_came() {
     waiters.into_iter().for_each(|waiter| story.finishes(waiter));
     assert_eq!(story.total(|it| it.tokens), before + 2);
 }
+
+/// As an imaging code stacks: each turn takes a ticket, and adds to a tile of its own under many locks, whose bytes share pages.
+#[test]
+fn tiles_that_take_many_sections_between_two_payments_bind_nothing() {
+    const PATCHES: u64 = 24;
+    const BRICKS: u64 = 16;
+    let mut story = Story::with(4, 4, |setup| {
+        (setup.job.consistency, setup.job.regime, setup.job.copies) =
+            (Consistency::Release, Regime::RunAhead, 1);
+        (setup.job.limits, setup.mortal) = (Limits::default(), false);
+    });
+    let (queue, image) = (LockId(SHARED_BASE), after(SHARED_BASE, 1 << 20));
+    for turn in 0..12 {
+        story.does(turn as u32 % 4, async move |t| {
+            write(&t, queue, after(queue.0, 8), turn + 1).await;
+            for brick in turn * PATCHES * BRICKS..(turn + 1) * PATCHES * BRICKS {
+                let lock = LockId(after(SHARED_BASE, 4096 + brick / BRICKS * MUTEX_BYTES));
+                write(&t, lock, after(image, 160 * brick), 1).await;
+            }
+            write(&t, queue, after(queue.0, 16), turn + 1).await;
+        });
+        story.settle();
+    }
+    story.meet_with_round(&[0, 1, 2, 3]);
+    assert!((0..12 * PATCHES * BRICKS).step_by(7).all(|brick| story.gets(0, after(image, 160 * brick)) == 1));
+    assert!(story.total(|it| it.debts_paid) >= 11 * PATCHES);
+    assert!(story.total(|it| it.breaches) < 10, "of 180 pages, more than the first few were bound");
+}

@@ -136,3 +136,22 @@ pub fn a_checkpoint_has_what_was_stored_in_windows() {
     }
     assert!((0..40).map(|seed| run_restarting(seed, program).restarts).sum::<u64>() > 0);
 }
+
+#[test]
+fn a_page_whose_other_bytes_are_read_step_after_step_stops_being_bound() {
+    let mut story = packed(Regime::RunAhead);
+    let mut faults = 0;
+    for turn in 0..10 * ROWS {
+        story.writes((turn / ROWS % 3) as u32, lock(turn % ROWS), word(turn % ROWS), turn + 100);
+        story.settle();
+        let before = story.total(|it| it.faults);
+        story.does(3, async |t| {
+            for _ in 0..20 {
+                t.just(Call::Alive(t.id)).await;
+                t.get(KEY).await;
+            }
+        });
+        faults += story.total(|it| it.faults) - before;
+    }
+    assert!(faults < 2 * 10 * ROWS, "{faults} faults in {} steps", 20 * 10 * ROWS);
+}

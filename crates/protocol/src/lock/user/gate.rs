@@ -17,7 +17,7 @@ impl LockUser {
         let due =
             Vec::from_iter(cx.debts.take_due().into_iter().map(|lock| (lock, self.submit_all(lock, cx))));
         cx.counters.debts_paid += due.len() as u64;
-        let mut proposals = Vec::from_iter(due.iter().flat_map(|&(lock, _)| cx.debts.take_proposals(lock)));
+        let mut proposals = cx.debts.take_proposals(due.iter().map(|&(lock, _)| lock));
         proposals.sort_unstable();
         for in_block in proposals.chunk_by(|one, next| one.page.block() == next.page.block()) {
             cx.tell_page_home(in_block[0].page.block(), ToPageHome::Propose(in_block.to_vec()));
@@ -34,7 +34,7 @@ impl LockUser {
         // A token that is kept may still be taken away before its next section, and then most debts are paid one by one.
         let is_passing =
             token.is_unwanted() && token.large.is_empty() && (!token.stays() || paid > loose / 2);
-        let has_paid = paid >= cx.job.limits.debts_before_first_use;
+        let has_paid = paid >= cx.job.limits.debts_before_first_use && cx.debts.wants_bindings();
         (is_passing && has_paid).then(|| (held.lock, token.releases.clock()))
     }
 
