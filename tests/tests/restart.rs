@@ -1533,6 +1533,30 @@ fn a_job_that_gives_up_pages_all_the_time_goes_back_to_its_checkpoints() {
     assert!(said.contains("going back to checkpoint"), "{said}");
 }
 
+#[test]
+fn a_model_is_read_while_its_threads_run_and_change_it() {
+    for is_marked in [true, false] {
+        let (sandbox, source) = (Sandbox::new(), "tests/programs/drafted.c");
+        if is_marked {
+            sandbox.compile_marked(source, &[])
+        } else {
+            sandbox.compile_plain(source, &[])
+        };
+        let run = format!(
+            "./lockclock run --nodes 4 --name {} {RESTART} --checkpoint-every 2s",
+            sandbox.job_name()
+        );
+        let job = sandbox.shell(&format!("{run} -- ./drafted"));
+        kill_mains_machine(&await_status(&sandbox, "a checkpoint of the model", |it| {
+            it["checkpoint_bytes"].as_u64() > Some(98_000_000)
+        }));
+        fs::write(sandbox.path("finish"), "").unwrap();
+        let job = job.finish();
+        assert!(job.status.success() && job.stdout == "0 wrong\n", "{job:?}");
+        assert!(job.stderr.contains("going back to checkpoint"), "{job:?}");
+    }
+}
+
 /// Every machine seems to have 64 MB, and then almost none of it free.
 #[test]
 fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {

@@ -464,6 +464,10 @@ pub enum Bug {
     CommitForgetsLaterChanges,
     /// What was written before an attempt at a checkpoint that was put off is left out of the next.
     PutOffForgetsWrites,
+    /// A page that was read while the workers ran stays in the checkpoint, though they have written it since.
+    OutdatedDraftKept,
+    /// The pages that were so read for an attempt that was put off are left out of the next.
+    AbandonedDraftForgetsWrites,
     /// The pages of a share that its runner has given up are left out of the next checkpoint, unless they are written.
     GivenUpPagesForgotten,
     /// A worker that is brought back takes all its locks before it stores again what it had written.

@@ -40,6 +40,8 @@ const NEED_RESTARTS: &[Bug] = &[
     Bug::OutputLetOutEarly,
     Bug::ProposalIgnored,
     Bug::PutOffForgetsWrites,
+    Bug::OutdatedDraftKept,
+    Bug::AbandonedDraftForgetsWrites,
     Bug::SpareForgetsShares,
 ];
 

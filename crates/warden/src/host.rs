@@ -750,6 +750,7 @@ impl Host for Machine {
         if !matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
             self.halt(written).await?;
         }
+        self.budget = Budget::new(self.term.warden.setting.job.copies);
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         super::user_signals::check_passed_on(term)?;
         super::user_signals::read_boards(term)?;

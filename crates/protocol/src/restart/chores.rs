@@ -38,6 +38,8 @@ pub struct Findings {
     pub masters: Masters,
     /// The pages that it has found discarded since the last time.
     pub discarded: PageMap,
+    /// Those that its workers can write.
+    pub open: PageMap,
 }
 
 /// Takes one node through one chore at a time. Each function gives the findings if the chore is now done.
@@ -68,7 +70,12 @@ impl Chores {
             Chore::ReadRoster => {}
             Chore::Locate => {
                 let (masters, discarded) = (node.engine()?.masters(), node.engine_mut().take_discarded());
-                return Some(Findings { masters, discarded, ..Findings::default() });
+                return Some(Findings {
+                    masters,
+                    discarded,
+                    open: node.engine()?.open_pages(),
+                    ..Findings::default()
+                });
             }
             Chore::Reinstate(roster) => node.engine_mut().reinstate(roster),
         }

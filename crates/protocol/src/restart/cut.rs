@@ -183,11 +183,12 @@ pub type Deal = BTreeMap<usize, PageMap>;
 ///
 /// Any member can read any page, so `masters` may be out of date. Following them only spares the pages a journey.
 /// What does not fit there, as on a machine that `main` has filled, is saved by the members that have most room.
-pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
+/// So many pages have been `drafted` already, and have yet to be copied.
+pub(super) fn deal_pages(reports: &[Report], drafted: usize, copies: u8) -> Vec<Deal> {
     let (mut left, mut deals) = (PageMap::default(), vec![Deal::new(); reports.len()]);
     reports.iter().for_each(|report| left.add(report.written.blocks()));
     // A member will also be sent copies of others' pages, and must not be left with nothing to spare.
-    let (bytes, copies) = ((left.len() * PAGE_SIZE) as u64, u64::from(copies));
+    let (bytes, copies) = (((left.len() + drafted) * PAGE_SIZE) as u64, u64::from(copies));
     let coming = bytes * (copies - 1) / reports.len() as u64;
     let mut room = Vec::from_iter(reports.iter().map(|it| it.room.saturating_sub(coming) / (copies + 1)));
     let mut overflow = Vec::new();
@@ -209,6 +210,26 @@ pub(super) fn deal_pages(reports: &[Report], copies: u8) -> Vec<Deal> {
         deals[place].entry(saver).or_default().add([(block, pages)]);
     }
     deals
+}
+
+/// The part of these deals that is better read while the workers run, as a *draft*, unless no member has `least` pages of that.
+///
+/// It is the pages that no worker can write just now, such as a model that `main` has filled. That is only a guess at which
+/// will stay as they are. Those that do not are reported as written at the next cut, and read again.
+pub(super) fn draft_of(deals: &[Deal], reports: &[Report], least: usize) -> Option<Vec<Deal>> {
+    let (mut open, mut drafts) = (PageMap::default(), deals.to_vec());
+    reports.iter().for_each(|report| open.add(report.open.blocks()));
+    for pages in drafts.iter_mut().flat_map(Deal::values_mut) {
+        pages.remove(Vec::from_iter(pages.blocks().map(|(block, _)| (block, open.of(block)))));
+    }
+    drafts.iter().any(|draft| draft.values().map(PageMap::len).sum::<usize>() >= least).then_some(drafts)
+}
+
+/// All the pages of some deals.
+pub(super) fn pages_of(deals: &[Deal]) -> PageMap {
+    let mut all = PageMap::default();
+    deals.iter().flat_map(Deal::values).for_each(|pages| all.add(pages.blocks()));
+    all
 }
 
 /// Takes these pages' bytes from `room`, if it has that many.
@@ -239,14 +260,17 @@ mod tests {
         let pages = |numbers: &[u64]| PageMap::from_iter(numbers.iter().copied().map(Page));
         let main = Report { written: pages(&[1, 2, 3]), ..Report::default() };
         let home = Report { masters: [(Machine(1), pages(&[2, 4]))].into(), ..Report::default() };
-        assert_eq!(deal_pages(&[main, home], 2), [[(0, pages(&[1, 3]))].into(), [(1, pages(&[2]))].into()]);
+        assert_eq!(
+            deal_pages(&[main, home], 0, 2),
+            [[(0, pages(&[1, 3]))].into(), [(1, pages(&[2]))].into()]
+        );
     }
 
     #[test]
     fn what_a_machine_has_no_room_for_is_saved_by_others() {
         let member = |pages: u64| Report { room: (64 + 3 * pages) * PAGE_SIZE as u64, ..Report::default() };
         let main = Report { written: (0..4 * 64).map(Page).collect(), ..member(64) };
-        let dealt = deal_pages(&[main, member(128), member(100), member(0)], 2);
+        let dealt = deal_pages(&[main, member(128), member(100), member(0)], 0, 2);
         assert_eq!(Vec::from_iter(dealt[0].values().map(|it| it.pages().count())), [64, 128, 64]);
     }
 }

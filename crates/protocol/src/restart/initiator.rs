@@ -14,7 +14,7 @@ mod output;
 mod regroup;
 mod salvage;
 
-use super::cut::{deal_pages, is_consistent};
+use super::cut::{deal_pages, draft_of, is_consistent, pages_of};
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -580,7 +580,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Tries to take a checkpoint. The user is warned of what is in its way, unless it `is_last` and will be tried again.
     async fn attempt(&mut self, is_last: bool) -> Result<Outcome<()>, Over> {
-        match self.take_checkpoint(is_last).await {
+        match self.take_checkpoint(is_last, !is_last).await {
             Ok(()) => Ok(Ok(())),
             Err(Failure::Over) => Err(Over),
             Err(Failure::Obstacle(what)) => {
@@ -604,17 +604,18 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// The workers go on after the cut, even if something was in its way. After the last they do not, since they might
     /// do what cannot be undone.
-    async fn take_checkpoint(&mut self, is_last: bool) -> Result<(), Failure> {
+    async fn take_checkpoint(&mut self, is_last: bool, may_draft: bool) -> Result<(), Failure> {
         let start = self.term.now();
-        let cut = self.cut().await;
+        let mut drafting = Duration::ZERO;
+        let cut = self.cut(may_draft, &mut drafting).await;
         if !is_last {
             let _ = self.ask(Order::Go).await?;
         }
-        let ((manifest, output), pause) = (cut?, self.term.now() - start);
+        let ((manifest, output), pause) = (cut?, self.term.now() - start - drafting);
         let manifest = self.store(manifest, pause).await?;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
         self.commit(manifest, output).await?;
-        info!(count, ?pause, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
+        info!(count, ?pause, ?drafting, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
         Ok(())
     }
 
@@ -641,8 +642,8 @@ impl<D: Driver> Initiator<'_, D> {
         }
     }
 
-    /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
-    async fn cut(&mut self) -> Result<(Manifest, usize), Failure> {
+    /// Stops the workers, and has all that they wrote published. Gives the start of a manifest, and the members' reports.
+    async fn prepare(&mut self) -> Result<(Manifest, Vec<Report>), Failure> {
         let roster = self.pause().await?.roster;
         // Machines measure each other's files, so none may begin while a rank's second thread still runs anywhere.
         if matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
@@ -650,9 +651,24 @@ impl<D: Driver> Initiator<'_, D> {
         }
         let (id, taken) = (self.next_id(), Some(self.term.date()));
         let reports = self.ask(Order::Prepare(id)).await?.map_err(Failure::Obstacle)?;
+        Ok((Manifest { id, roster, cost: Cost { taken, ..Cost::default() }, ..Manifest::default() }, reports))
+    }
+
+    /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
+    /// If it `may_draft`, the workers may run for some time in between, which is told in `drafting`.
+    async fn cut(&mut self, may_draft: bool, drafting: &mut Duration) -> Result<(Manifest, usize), Failure> {
+        let job = self.term.rules().job;
+        let (mut manifest, mut reports) = self.prepare().await?;
+        let mut dealt = deal_pages(&reports, 0, job.copies);
+        if may_draft && let Some(draft) = draft_of(&dealt, &reports, job.limits.drafted_pages) {
+            let _ = self.ask(Order::Go).await?;
+            let (start, drafted) = (self.term.now(), pages_of(&draft).len());
+            self.ask(Order::Draft(draft)).await?.map_err(Failure::Obstacle)?;
+            *drafting = self.term.now() - start;
+            (manifest, reports) = self.prepare().await?;
+            dealt = deal_pages(&reports, drafted, job.copies);
+        }
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
-        let (dealt, cost) =
-            (deal_pages(&reports, self.term.rules().job.copies), Cost { taken, ..Cost::default() });
         let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
         for report in reports {
             report.files.into_iter().for_each(|(place, it)| files.entry(place).or_insert(it).join(it));
@@ -660,8 +676,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
         premises.sources.retain(|place, _| !files.contains_key(place));
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
-        let manifest =
-            Manifest { id, savers, roster, input_read, files, premises, cost, ..Manifest::default() };
+        let manifest = Manifest { savers, input_read, files, premises, ..manifest };
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
     }
 

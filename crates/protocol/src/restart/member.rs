@@ -2,7 +2,11 @@
 //!
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
+//!
+//! A draft's pages are read while the workers run, and may be torn. But every page that can have changed since the cut before the
+//! draft is reported as written at the cut after it, just as between two checkpoints, and is then read again.
 
+use super::cut::pages_of;
 use super::shares::FIRST_PARCEL;
 use super::{
     Attempt, CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over,
@@ -30,16 +34,18 @@ struct Member<'a, D, H> {
     attempt: CheckpointId,
     /// What its workers may have written or discarded since the last.
     written: PageMap,
-    /// What has been read for the next, and the pages that were dealt to each machine for that.
+    /// The part of that which a draft has taken over, until the attempt is whole or abandoned.
+    drafted: PageMap,
+    /// What has been read for the next, and the pages that were dealt to any machine for that.
     read: Vec<Share>,
-    deals: Vec<Deal>,
+    dealt: PageMap,
 }
 
 /// Obeys the initiator until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
-    let (last, next, attempt, written, read, deals) = Default::default();
-    let mut member = Member { term, host, layout, last, next, attempt, written, read, deals };
+    let (last, next, attempt, written, drafted, read, dealt) = Default::default();
+    let mut member = Member { term, host, layout, last, next, attempt, written, drafted, read, dealt };
     while member.obey().await.is_ok() {}
 }
 
@@ -71,10 +77,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
-            Order::Save(deals) => self.save(deals).await,
+            Order::Draft(deals) => self.draft(&deals).await,
+            Order::Save(deals) => self.save(&deals).await,
             Order::Compose => self.compose(&mut report),
             Order::Abandon => {
-                (self.read, self.next) = Default::default();
+                (self.read, self.next, self.dealt) = Default::default();
+                let drafted = std::mem::take(&mut self.drafted);
+                planted::bug!(AbandonedDraftForgetsWrites => let drafted = PageMap::default());
+                self.written.add(drafted.blocks());
                 self.term.change(|state| drop(state.shares.take_parcels(self.attempt)))?;
                 self.host.return_memory();
                 Ok(())
@@ -250,6 +260,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn locate(&mut self, report: &mut Report) -> Result<(), Failure> {
         let findings = self.host.do_chore(Which::All, Chore::Locate).await?;
         for found in findings {
+            report.open.add(found.open.blocks());
             for (machine, pages) in found.masters {
                 report.masters.entry(machine).or_default().add(pages.blocks());
             }
@@ -272,6 +283,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn prepare(&mut self, id: CheckpointId, report: &mut Report) -> Result<(), Failure> {
+        if !self.dealt.is_empty() {
+            self.collect_parcels()?;
+        }
         self.attempt = id;
         planted::bug!(PutOffForgetsWrites => self.written = PageMap::default());
         self.host.prepare(id, &mut self.written, report).await?;
@@ -282,10 +296,29 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(())
     }
 
+    /// Reads pages that will probably stay as they are.
+    async fn draft(&mut self, deals: &[Deal]) -> Result<(), Failure> {
+        self.dealt = pages_of(deals);
+        self.drafted.add(self.written.blocks().map(|(block, pages)| (block, pages & self.dealt.of(block))));
+        self.written.remove(self.drafted.blocks());
+        self.read_deal(deals).await
+    }
+
     /// Reads what may have changed.
-    async fn save(&mut self, deals: Vec<Deal>) -> Result<(), Failure> {
+    async fn save(&mut self, deals: &[Deal]) -> Result<(), Failure> {
+        let changed = pages_of(deals);
+        for part in &mut self.read {
+            planted::bug!(OutdatedDraftKept => continue);
+            part.pages.retain(|&(_, page), _| !changed.contains(page));
+        }
+        self.dealt.add(changed.blocks());
+        self.read.extend(self.host.read_workers(&self.last)?);
+        self.read_deal(deals).await
+    }
+
+    /// Reads the pages that are dealt to this member, and passes on those that others are to save.
+    async fn read_deal(&mut self, deals: &[Deal]) -> Result<(), Failure> {
         let (term, place) = (self.term, self.term.place());
-        self.read = self.host.read_workers(&self.last)?;
         let mut batches = Vec::new();
         for (&saver, pages) in &deals[place] {
             let (blocks, size) = (Vec::from_iter(pages.blocks()), term.rules().job.limits.checkpoint_blocks);
@@ -305,7 +338,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 }
             }
         }
-        self.deals = deals;
         self.unless_ended(|state| (state.run.pieces_on_their_way == 0).then_some(())).await
     }
 
@@ -318,10 +350,15 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         parts
     }
 
-    fn compose(&mut self, report: &mut Report) -> Result<(), Failure> {
-        let mut changed = PageMap::default();
-        self.deals.drain(..).flat_map(Deal::into_values).for_each(|pages| changed.add(pages.blocks()));
+    /// Takes what the others have read for this member. All of them have reported since.
+    fn collect_parcels(&mut self) -> Result<(), Over> {
         self.read.extend(self.term.change(|state| state.shares.take_parcels(self.attempt))?);
+        Ok(())
+    }
+
+    fn compose(&mut self, report: &mut Report) -> Result<(), Failure> {
+        self.collect_parcels()?;
+        let changed = std::mem::take(&mut self.dealt);
         self.next = self.last.successor(self.attempt, &changed, std::mem::take(&mut self.read));
         report.bytes_kept = self.next.shares().iter().map(|(_, share)| share.bytes()).sum();
         report.bytes_for = self.deliveries().map(|(holder, (_, bytes))| (holder, bytes)).collect();
@@ -388,7 +425,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     fn commit(&mut self) -> Result<(), Failure> {
         let kept = self.term.commit()?;
-        (self.last, self.written) = (std::mem::take(&mut self.next), PageMap::default());
+        self.last = std::mem::take(&mut self.next);
+        (self.written, self.drafted) = Default::default();
         kept.map_err(Failure::Obstacle)
     }
 }

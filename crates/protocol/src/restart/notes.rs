@@ -118,6 +118,8 @@ pub enum Order {
     Halt,
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
+    /// Do the pages' part of [`Self::Save`] while the workers run. Another [`Self::Prepare`] will tell which have changed meanwhile.
+    Draft(Vec<Deal>),
     /// Read your workers' processes, and the pages that are dealt to your place. Pass on those that others are to save.
     Save(Vec<Deal>),
     /// Make your shares of that, and say how much each of their other holders needs, and what you have to spare.
@@ -153,6 +155,8 @@ pub struct Report {
     pub census: Census,
     /// What they may have written since the last checkpoint.
     pub written: PageMap,
+    /// What they can write without asking their nodes.
+    pub open: PageMap,
     /// Of the pages whose homes are there.
     pub masters: Masters,
     /// The bytes of memory that its machine has to spare.

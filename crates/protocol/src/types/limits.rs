@@ -74,6 +74,8 @@ limits! {
     unspilled_blocks: usize = 256, 1;
     /// The blocks that a machine reads for a checkpoint at one time. Its node has them too meanwhile.
     checkpoint_blocks: usize = 16, 2;
+    /// If some machine has so many to read that no worker can write, all read those first, while the workers run.
+    drafted_pages: usize = 16384, 3;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
     /// The most of which it asks whether they are blank.

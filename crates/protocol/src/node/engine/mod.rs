@@ -172,6 +172,11 @@ impl Engine {
         self.agent.pages.take_discarded()
     }
 
+    /// The pages that workers can write without a fault.
+    pub fn open_pages(&self) -> PageMap {
+        self.agent.pages.open_pages()
+    }
+
     /// Starts to fetch the pages that a checkpoint is to read here.
     pub fn read_ahead(&mut self, pages: &lockclock_memory::PageMap) {
         self.agent.pages.read_ahead(pages, &mut self.cx);

@@ -55,7 +55,7 @@ impl<D: Driver> Initiator<'_, D> {
             }
             let start = term.now();
             // What is in the way for long is told of at the next regular attempt.
-            let is_whole = match self.take_checkpoint(false).await {
+            let is_whole = match self.take_checkpoint(false, false).await {
                 Ok(()) => true,
                 Err(Failure::Over) => return Err(Over),
                 Err(Failure::Obstacle(_)) => self.ask(Order::Abandon).await.map(|_| false)?,
