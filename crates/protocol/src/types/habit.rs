@@ -9,6 +9,11 @@ impl Habit {
         self.0 = self.0 << 1 | u16::from(was_true);
     }
 
+    /// Whether it was true any of those times.
+    pub fn is_recent(&self) -> bool {
+        self.0 != 0
+    }
+
     pub fn is_usual(&self) -> bool {
         self.0.count_ones() > u16::BITS / 2
     }

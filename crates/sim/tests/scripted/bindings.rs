@@ -7,7 +7,8 @@ use crate::story::{Story, TIMEOUT, after, read, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::Regime;
+use lockclock_protocol::job::{Consistency, Regime, SHARED_BASE};
+use lockclock_sim::Weather;
 
 /// Worker 12 goes from lock to lock, until the word and the flag are bound.
 fn bind(story: &mut Story, it: Scene) {
@@ -369,4 +370,25 @@ fn a_page_that_is_always_wanted_without_its_lock_is_breached_ever_more_rarely() 
         story.does(12, async move |t| (read(&t, it.mutex, it.flag).await, t.get(it.x).await));
     }
     assert!((2..=6).contains(&story.total(|it| it.breaches)), "{}", story.total(|it| it.breaches));
+}
+
+#[test]
+fn a_scan_has_bound_pages_breached_before_it_fetches_them() {
+    const PAGES: u64 = 1024;
+    let mut story = Story::with(4, 4, |setup| {
+        (setup.job.consistency, setup.job.regime, setup.job.copies) =
+            (Consistency::Release, Regime::RunAhead, 1);
+    });
+    let record = |index: u64| after(SHARED_BASE, index * PAGE_SIZE as u64);
+    for turn in 0..3 * PAGES {
+        let index = turn * 389 % PAGES;
+        story.writes(1 + (turn % 3) as u32, LockId(record(index)), after(record(index), 8), turn / PAGES + 1);
+    }
+    story.meet_with_round(&[0, 1, 2, 3]);
+    let (began, fetched) = (story.world.now(), story.total(|it| it.pages_fetched));
+    assert!((0..PAGES).all(|index| story.gets(0, after(record(index), 8)) == 3));
+    let trips = (story.world.now() - began).div_duration_f64(2 * Weather::STILL.latency);
+    let (breaches, fetched) = (story.total(|it| it.breaches), story.total(|it| it.pages_fetched) - fetched);
+    assert!(breaches > PAGES * 9 / 10, "only {breaches} were bound");
+    assert!(fetched < PAGES * 8 / 5 && trips < 32.0, "{fetched} pages came, in {trips} round trips");
 }

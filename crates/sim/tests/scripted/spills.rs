@@ -1,9 +1,10 @@
 //! A machine that is short of memory. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
 
+use crate::spawns::create;
 use crate::story::{Story, after};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::{Consistency, OnFailure};
+use lockclock_protocol::job::{Consistency, Mode, OnFailure, Regime, SHARED_BASE};
 use lockclock_protocol::{LockId, Machine, Slot};
 use std::time::Duration;
 
@@ -153,4 +154,37 @@ pub fn a_sweep_keeps_a_token_that_was_used_while_it_waited() {
 
         assert_eq!(story.reads(8, LockId(after(x, 8)), x), value);
     }
+}
+
+/// `main` fills many blocks, and its machine wants so many pages back. Gives how many are spilled, and how many could be.
+fn spilled_of_a_model(wanted: usize) -> (u64, u64) {
+    const PAGES: u64 = 32 * 64;
+    let mut story = Story::with(4, 1, |setup| {
+        (setup.job.mode, setup.job.regime, setup.job.copies) = (Mode::Threads, Regime::RunAhead, 1);
+        (setup.job.limits.unspilled_blocks, setup.job.limits.spilling_pages) = (0, 64);
+    });
+    let cell = |index: u64| after(SHARED_BASE, index << 12);
+    (0..PAGES).for_each(|index| story.sets(0, cell(index), index + 1));
+    story.settle();
+    story.world.run_short(Slot(0), wanted);
+    story.settle();
+    story.world.run_short(Slot(0), 0);
+    story.does(0, async |t| create(&t, 1).await);
+    story.settle();
+    let spilled = story.total(|it| it.pages_spilled);
+    assert!((0..PAGES).all(|index| story.gets(1, cell(index)) == index + 1));
+    let home = |index: u64| story.chain_of(story.view().shard_of_block(cell(index).page().block()));
+    (spilled, (0..PAGES).filter(|&index| home(index) != [0]).count() as u64)
+}
+
+#[test]
+fn a_model_that_has_overfilled_mains_machine_is_spread_over_its_homes() {
+    let (spilled, all) = spilled_of_a_model(900);
+    assert!(all > 1200 && spilled >= all, "{spilled} of {all}");
+}
+
+#[test]
+fn but_not_for_a_slight_shortage() {
+    let (spilled, _) = spilled_of_a_model(400);
+    assert!((1..500).contains(&spilled), "{spilled}");
 }

@@ -1,6 +1,6 @@
 //! Blank pages: a page that nobody has written costs no memory to read.
 //!
-//! To map a hole of the image would fill it. So in a block of which the image has nothing yet, the worker maps the kernel's
+//! To map a hole of the image would fill it. So in a block of which the image has nothing yet, but for what a scan has fetched, the worker maps the kernel's
 //! page of zeroes instead.
 //!
 //! Why it is safe. Such a mapping misses what is stored to the image, as a private copy does. But nothing is stored there before the
@@ -17,7 +17,11 @@ use lockclock_memory::{Block, PageSet, runs};
 impl CachedBlock {
     /// The ready pages that have neither bytes nor memory.
     pub(super) fn blank(&self) -> PageSet {
-        self.whole() & !self.resident & !self.frames.keys().copied().collect::<PageSet>()
+        self.whole() & !self.resident & !self.framed()
+    }
+
+    pub(super) fn framed(&self) -> PageSet {
+        self.frames.keys().copied().collect()
     }
 }
 
@@ -31,7 +35,9 @@ impl PageUser {
         cx: &mut Context,
     ) -> PageSet {
         let cached = self.blocks.entry(block).or_default();
-        let blank = if cached.resident.is_empty() { pages & cached.blank() } else { PageSet::NONE };
+        let scanned = if cached.loans.is_long { cached.framed() } else { PageSet::NONE };
+        let blank =
+            if (cached.resident & !scanned).is_empty() { pages & cached.blank() } else { PageSet::NONE };
         if !blank.is_empty() {
             // A section makes its copy of such a page from the image all the same.
             let cleared = blank;

@@ -5,13 +5,18 @@
 //! sets up the arrays of a whole cluster, the other owned pages are *spilled*: sent to their homes, and then evicted.
 //! Either way the memory goes only as the workers let go of it.
 //!
+//! Once `main` has had much spilled, the rest of what it has filled follows at leisure, though the machine is no longer short. That
+//! *spreads* it over the homes, or all threads would queue for it here, and this machine would have no room for its own.
+//!
 //! Why it is safe. A spill is a surrender and then an eviction, and either may happen at any moment. A page that has no
 //! memory reads as zeroes, and one is found to be so and freed in one step, while no worker can store to it.
 
 use super::block::{CachedBlock, Reader};
 use super::state::State::{Offered, Owned};
 use super::{ENTRIES_SHARE, PageUser};
+use crate::WorkerId;
 use crate::context::Context;
+use crate::types::job::Mode;
 use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet, runs};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -19,6 +24,8 @@ use std::collections::{BTreeSet, VecDeque};
 const SPARE_SHARE: u64 = 4;
 /// The most blocks that are passed over at one time. A node that cannot give anything back has other work to do.
 const MOST_SKIPPED: usize = 1024;
+/// Spreading begins when so many windows of pages have been spilled, and takes one part in so many of a window.
+const SPREADING_FACTOR: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Cache {
@@ -26,6 +33,9 @@ pub(super) struct Cache {
     queue: VecDeque<Block>,
     /// The evicted blocks of which only a spill can free the rest.
     owning: BTreeSet<Block>,
+    /// Those of them that only `main` has used here, and how many pages of such blocks have been spilled.
+    filled: BTreeSet<Block>,
+    spilled: usize,
     /// The bytes that count against `--cache`, and the pages that the machine still wants back.
     charge: usize,
     shortage: usize,
@@ -39,6 +49,12 @@ impl Cache {
         (self.shortage > 0 && blocks > limits.unspilled_blocks)
             || (cx.job.cache.is_some_and(exceeds) && blocks > limits.least_blocks)
     }
+}
+
+/// Whether a copy of a block's home is on this machine.
+fn is_home_here(block: Block, cx: &Context) -> bool {
+    let mut homes = cx.view.chain(cx.view.shard_of_block(block)).copies.iter();
+    homes.any(|copy| cx.job.machine_of_node(copy.node) == cx.job.machine_of_node(cx.me))
 }
 
 impl CachedBlock {
@@ -100,6 +116,14 @@ impl PageUser {
         {
             self.spill(block, cx);
         }
+        let window = cx.job.limits.spilling_pages;
+        while self.cache.spilled >= SPREADING_FACTOR * window
+            && self.in_flight.pages() <= window / SPREADING_FACTOR
+            && let Some(&block) = self.cache.filled.first()
+        {
+            self.cache.owning.remove(&block);
+            self.spill(block, cx);
+        }
         // What cannot be had now is not looked for until the machine asks again.
         if skipped > 0 && self.cache.is_overfull(cx) && self.cache.owning.is_empty() {
             self.cache.shortage = 0;
@@ -153,8 +177,17 @@ impl PageUser {
             (cached.zeroes, freed) = (cold, freed | cold);
             // Memory is made ready ahead of a worker, also for pages that then turn out to be blank.
             cached.resident = PageSet::ALL;
-        } else if !cold.is_empty() {
+        } else if !cold.is_empty() && !is_home_here(block, cx) {
             self.cache.owning.insert(block);
+            if is_short {
+                // They can then go whenever their turn comes, though their workers sleep.
+                self.accounts.withdraw(block, cached, cold);
+                if cx.job.mode == Mode::Threads
+                    && matches!(&cached.readers[..], [only] if only.worker == WorkerId(0))
+                {
+                    self.cache.filled.insert(block);
+                }
+            }
         }
         self.cache.shortage = self.cache.shortage.saturating_sub(freed.len());
         self.invalidate(block, PageSet::ALL);
@@ -164,9 +197,9 @@ impl PageUser {
 
     /// Sends home what an evicted block still has, unless it would only move to a copy of its home on this machine.
     fn spill(&mut self, block: Block, cx: &mut Context) {
-        let mut homes = cx.view.chain(cx.view.shard_of_block(block)).copies.iter();
-        let stays = homes.any(|copy| cx.job.machine_of_node(copy.node) == cx.job.machine_of_node(cx.me));
-        let Some(cached) = self.blocks.get(&block).filter(|cached| !cached.is_queued && !stays) else {
+        let is_filled = self.cache.filled.remove(&block);
+        let Some(cached) = self.blocks.get(&block).filter(|it| !it.is_queued && !is_home_here(block, cx))
+        else {
             return;
         };
         let owned = cached.states[Owned];
@@ -174,6 +207,7 @@ impl PageUser {
             return self.recharge(block, cx);
         }
         cx.counters.pages_spilled += owned.len() as u64;
+        self.cache.spilled += if is_filled { owned.len() } else { 0 };
         self.surrender(block, owned, cached.writers(), cx);
         self.evict(block, cx);
     }

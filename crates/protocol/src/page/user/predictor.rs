@@ -19,6 +19,8 @@ const LEAST_PAGES: u64 = 8;
 const TRUSTED_SHARE: u64 = 16;
 /// The most pages ahead of a fault, beyond those that are fetched, for which memory is made ready.
 const EXPECTED_PAGES: u64 = 8 * HUGE_PAGES;
+/// A scan is granted one part in this many of what is fetched for it.
+const SCANNED_SHARE: u64 = 4;
 /// Rows and sweeps that are remembered.
 const REMEMBERED: usize = 12;
 const PAGE: i64 = PAGE_SIZE as i64;
@@ -99,7 +101,8 @@ impl Run {
         let around = |near: Page| near.run_around(4 * limits.read_ahead_pages, &had);
         for gap in 0..if is_sparing { 1 } else { 2 }.min(page.0) {
             let (below, above) = (Page(page.0 - gap), Page(page.0 + gap));
-            let (down, up) = (below.0 - around(below).start.0, around(above).end.0 - above.0 - 1);
+            let down = below.0 - around(below).start.0;
+            let up = if down > 0 { 0 } else { around(above).end.0 - above.0 - 1 };
             if down > 0 || up > 0 {
                 let length = if down > 0 { down } else { up };
                 return Self { page, length, is_forward: down > 0, gap, is_sparing };
@@ -117,14 +120,26 @@ impl Run {
         }
     }
 
+    fn fetched(self, limits: &Limits) -> u64 {
+        let least = if self.length == 0 && self.is_sparing { 1 } else { LEAST_PAGES };
+        window(self.length, limits).max(least).min(limits.read_ahead_pages)
+    }
+
     /// A grant is smaller than a fetch, so that the next fault comes while pages are still on their way. In a long row that
     /// is where a huge page begins, so that each is mapped whole.
-    pub fn forecast(self, limits: &Limits) -> Forecast {
-        let least = if self.length == 0 && self.is_sparing { 1 } else { LEAST_PAGES };
-        let fetched = window(self.length, limits).max(least).min(limits.read_ahead_pages);
+    fn granted(self, limits: &Limits) -> u64 {
         let offset = self.page.0 % HUGE_PAGES;
         let to_boundary = if self.is_forward { HUGE_PAGES - offset } else { offset + 1 };
-        let granted = self.length.min(fetched / 2).min(to_boundary).max(1);
+        self.length.min(self.fetched(limits) / 2).min(to_boundary).max(1)
+    }
+
+    /// A grant for loads claims nothing. So a long scan is given several huge pages, and its node has time to bring the next.
+    pub fn granted_to_reader(self, limits: &Limits) -> Range<Page> {
+        self.pages(self.granted(limits) + self.fetched(limits) / SCANNED_SHARE / HUGE_PAGES * HUGE_PAGES)
+    }
+
+    pub fn forecast(self, limits: &Limits) -> Forecast {
+        let (fetched, granted) = (self.fetched(limits), self.granted(limits));
         let mut fetch = self.pages(fetched);
         if fetched > BLOCK_PAGES && self.is_forward {
             fetch.end = Page(fetch.end.0.next_multiple_of(BLOCK_PAGES)).min(Page::END);
