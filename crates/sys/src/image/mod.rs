@@ -14,7 +14,7 @@ pub use tripwires::{Seen, Tripwires};
 use crate::descriptor::out_of_the_way;
 use holes::{Puncher, punch};
 use lockclock_memory::{
-    Address, Block, HUGE_PAGES, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
+    Address, BLOCK_PAGES, Block, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
 };
 use prefault::Prefaulter;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
@@ -183,7 +183,7 @@ impl Image for ImageFile {
     }
 
     fn free(&mut self, pages: Range<Page>) {
-        let is_large = pages.end.0 - pages.start.0 >= HUGE_PAGES;
+        let is_large = pages.end.0 - pages.start.0 >= BLOCK_PAGES;
         if is_large && self.puncher.is_none() {
             self.puncher = Puncher::start(&self.file).ok();
         }
