@@ -254,6 +254,32 @@ fn each_wheel_has_its_own_fortran_runtime() {
 }
 
 #[test]
+fn a_hybrid_program_runs_as_one_rank_of_mpi_and_stops_at_a_function_that_this_lacks() {
+    if !installed(&["mpicc", "mpifort", "gfortran"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    // Natively it then starts no daemon, and opens no connection.
+    let alone = "OMPI_MCA_ess_singleton_isolated=1 OMPI_MCA_btl=self OMPI_MCA_pml=ob1 HWLOC_COMPONENTS=-gl TMPDIR=$PWD";
+    for (source, wrapper) in [("hybrid.c", "mpicc"), ("hybrid_fortran.f90", "mpifort")] {
+        let flags =
+            sandbox.shell(&format!("{wrapper} --showme:compile; {wrapper} --showme:link")).finish().success();
+        let flags = Vec::from_iter(flags.split_whitespace().chain(["-fopenmp"]));
+        let path = sandbox.compile_marked(&format!("tests/programs/libraries/{source}"), &flags);
+        let run = |launcher: &str| {
+            sandbox.shell(&format!("OMP_NUM_THREADS=3 {launcher} {}", path.display())).finish()
+        };
+        let job = run("./lockclock run --");
+        assert!(!job.stderr.contains("strict"), "{job:?}");
+        assert_eq!(job.success(), run(alone).success());
+    }
+    let job = sandbox.run("run -- ./hybrid sends");
+    assert!(job.status.code() == Some(70) && job.stderr.contains("called MPI_Bsend"), "{job:?}");
+    let job = sandbox.shell("OMPI_COMM_WORLD_SIZE=2 ./lockclock run -- ./hybrid").finish();
+    assert!(job.status.code() == Some(70) && job.stderr.contains("leave mpirun out"), "{job:?}");
+}
+
+#[test]
 fn one_thread_pins_another() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/pinned.c", &[]);

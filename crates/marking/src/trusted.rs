@@ -87,6 +87,19 @@ const ENTRIES: &[Entry] = &[
         when: When::Dynamic,
         reason: "its spin locks guard a pool of which each worker has its own, and it may start no threads",
     },
+    // It has no sources to read, so its machine code was searched: see journal entry 3003.
+    Entry {
+        names: "libmkl_*",
+        symbols: "mkl_ MKL_",
+        when: When::Dynamic,
+        reason: "each worker has its own globals of it, the runtime stands in for its spin locks, and it may start no threads",
+    },
+    Entry {
+        names: "libmpi_mpifh libmpi_usempif08 libmpi_usempi_ignore_tkr libmpichfort",
+        symbols: "mpi_ __mpi_",
+        when: When::Always,
+        reason: "it has no atomics, and only converts Fortran's arguments for calls that the runtime stands in for",
+    },
     Entry {
         names: "libgsl libgslcblas",
         symbols: "gsl_strerror cblas_dgemm",
@@ -219,7 +232,7 @@ impl When {
             Self::Always => true,
             Self::Dynamic => is_dynamic(path),
             Self::NotFrom(makers) => {
-                maker_of(path, makers).is_none_or(|it| it == "openblas" && is_dynamic(path))
+                maker_of(path, makers).is_none_or(|it| matches!(it, "openblas" | "mkl") && is_dynamic(path))
             }
             Self::MutexesPublish => sharing == Sharing::Everything { mutexes_publish: true },
             Self::InRanks => false,

@@ -160,6 +160,16 @@ fn update_now(update: Update, site: usize) {
     operations::update(word, Order::RELAXED, site, change);
 }
 
+/// Exchanges an `int`, for a library whose spin locks are replaced.
+///
+/// # Safety
+/// The library must have asked for it.
+pub unsafe fn exchange(word: usize, value: u32, site: usize) -> u32 {
+    // SAFETY: the caller's promise.
+    operations::update(unsafe { Word::new(word, 4) }, Order::SEQ_CST, site, move |_| Some(value.into()))
+        as u32
+}
+
 /// Sets or clears an `atomic_flag`, and tells whether it was set.
 unsafe fn swap_flag(flag: usize, value: bool, order: Order, site: usize) -> bool {
     // SAFETY: the program asks for this update.

@@ -34,7 +34,7 @@ mod ticks;
 pub mod unblocking;
 mod word;
 
-pub use calls::atomic_thread_fence;
+pub use calls::{atomic_thread_fence, exchange};
 pub use sites::{Found, is_libatomics};
 
 use crate::base::context::{in_program, is_child, me};

@@ -141,8 +141,12 @@ fn is_local(object: &Object) -> bool {
         || object.is_python() && !object.name.is_empty()
 }
 
-/// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex.
+/// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex. Nor do
+/// MKL's, whose code takes a second to search: its spin locks are replaced, and the rest serve its private globals and its own threads.
 fn search(object: &Object) -> Atomics {
+    if object.is_mkl() {
+        return Atomics::default();
+    }
     let mut found = scan_cache::atomics_in(object);
     if object.is_python() {
         found.sites.retain(|&(site, _)| !object.is_interpreter_at(site));

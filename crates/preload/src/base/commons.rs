@@ -87,6 +87,7 @@ pub enum Place {
     Threadprivate,
     /// Only a lock.
     Allocators,
+    Mkl,
 }
 
 impl Place {

@@ -4,7 +4,7 @@
 
 use super::catalogue::{self, Load, Request};
 use super::loader::{self, Arrival, DLOPEN, original};
-use super::{HANDLES, bypasses, handle_of, is_programs, load_all, load_each, renewal, take_in, users};
+use super::{HANDLES, bypasses, handle_of, is_programs, load_all, load_each, mkl, renewal, take_in, users};
 use crate::base::commons::Place;
 use crate::base::context::{in_program, me};
 use crate::base::image::Definition;
@@ -72,7 +72,9 @@ fn choose_search(handle: usize, name: usize, caller: usize, ours: *const (), lib
         if (is_next || handle == libc::RTLD_DEFAULT.addr()) && name != 0 && is_programs(caller) {
             // SAFETY: the caller's name is good.
             let name = unsafe { CStr::from_ptr(name as _) };
-            if bypasses::would_pass_us_by(name, is_next, std::ptr::eq(libcs, &DLVSYM), caller) {
+            if bypasses::would_pass_us_by(name, is_next, std::ptr::eq(libcs, &DLVSYM), caller)
+                || mkl::setter(name).is_some()
+            {
                 return (interposer as *const ()).addr();
             }
             renewal::note_search(name);
@@ -83,7 +85,8 @@ fn choose_search(handle: usize, name: usize, caller: usize, ours: *const (), lib
 
 unsafe extern "C" fn interposer(_: usize, name: *const c_char) -> usize {
     // SAFETY: the caller's name is good.
-    bypasses::interposer(unsafe { CStr::from_ptr(name) }).unwrap_or(0)
+    let name = unsafe { CStr::from_ptr(name) };
+    bypasses::interposer(name).or_else(|| mkl::setter(name)).unwrap_or(0)
 }
 
 /// One thread loads at a time, constructors included, and the next is shown all that it wrote.
@@ -200,7 +203,12 @@ unsafe extern "C" fn versioned_symbol(handle: usize, name: *const c_char, versio
 /// A program that asks libc by name for `malloc`, as Python's `ctypes` does, must get the one that shares.
 unsafe fn or_interposer(found: usize, name: *const c_char) -> usize {
     // SAFETY: the caller's promise.
-    let ours = || bypasses::interposer(unsafe { CStr::from_ptr(name) });
+    let name = unsafe { CStr::from_ptr(name) };
+    // MKL's first definition of a name looks for the others itself.
+    let ours = || {
+        bypasses::interposer(name)
+            .or_else(|| mkl::setter(name).filter(|_| mkl::original(name) == Some(found)))
+    };
     if found == 0 || is_programs(found) { found } else { ours().unwrap_or(found) }
 }
 

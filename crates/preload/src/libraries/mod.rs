@@ -12,11 +12,14 @@ mod bypasses;
 mod calls;
 mod catalogue;
 mod compilers;
+mod first_calls;
 mod first_values;
 mod fortrans_runtime;
 mod libffi;
 mod libomp;
 pub mod loader;
+mod mkl;
+mod mpi;
 mod openblas;
 pub mod renewal;
 pub mod startup;
@@ -48,9 +51,9 @@ static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new();
 static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new();
 
 /// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
-/// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
+/// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine. So it is with [`mkl`].
 fn is_private(path: &[u8], library: &Object) -> bool {
-    is_runtime(path) || is_openblas(path, library)
+    is_runtime(path) || is_openblas(path, library) || library.is_mkl()
 }
 
 /// Whether `address` lies in the executable, or in a library whose globals are shared.
@@ -107,6 +110,8 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
     bypasses::bind_aliases(object);
     bypasses::bind_openmp(object);
     libomp::bind_unserved(object);
+    mkl::bind_caller(object);
+    mpi::bind(object);
     heap::wrappers::note_programs(object);
     compilers::set_aside(object);
     for globals in object.globals(is_shared_variable) {
@@ -144,6 +149,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
     }
     arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
     arrivals.iter().for_each(|it| openblas::take_in(&it.object));
+    arrivals.iter().for_each(|it| mkl::take_in(&it.object));
     cores::undo_binding();
     arrivals.iter().for_each(|it| settings::note_library(&it.object));
     if iostreams::start() {

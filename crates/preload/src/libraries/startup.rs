@@ -86,6 +86,7 @@ pub unsafe fn share() {
         ));
     }
     image::objects().iter().for_each(super::openblas::take_in);
+    image::objects().iter().for_each(super::mkl::take_in);
     shared().for_each(|(library, _)| super::libffi::share_closures(library));
     // The executable has room for each variable of a library's that it uses, and the library uses that too.
     let is_shared_variable = |name: &CStr| shared().any(|(library, _)| library.symbol(name).is_some());

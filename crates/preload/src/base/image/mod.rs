@@ -169,6 +169,11 @@ impl Object {
         self.extent().contains(&(objects as *const ()).addr())
     }
 
+    /// Whether it is a part of Intel's MKL, under whichever name it was loaded.
+    pub fn is_mkl(&self) -> bool {
+        self.link_name().starts_with(b"libmkl_")
+    }
+
     /// Whether it is the Python interpreter.
     pub fn is_python(&self) -> bool {
         self.symbol(c"Py_Initialize").is_some()
