@@ -4,7 +4,7 @@
 //! give that up, so no service needs to know of another.
 
 use crate::base::{outer_sections, stack};
-use crate::remote::{coherence, descriptors};
+use crate::remote::{coherence, descriptors, sleepers};
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
 use crate::trap::delivery;
@@ -14,13 +14,17 @@ use lockclock_protocol::call::Call;
 pub const ALL: Duties = Duties {
     before,
     after,
+    make: sleepers::make,
     told: streams::discard_all,
     in_passing: || {
         hand_over(&Call::Publish);
         atomics::posted::settle();
     },
     in_run: || pass_on(&Call::Publish),
-    before_rpc: atomics::finish_quietly,
+    before_rpc: || {
+        atomics::finish_quietly();
+        sleepers::stop_relying();
+    },
     before_brief_rpc: atomics::kept::give_up_quietly,
     before_free: atomics::posted::before_free,
     before_watch: |must_wait| {

@@ -17,6 +17,8 @@ pub struct Duties {
     /// Before a call, and once it has been answered.
     pub before: fn(&Call),
     pub after: fn(),
+    /// What makes it in between.
+    pub make: fn(Call, Option<Deadline>) -> Outcome,
     /// When it may have been told something by a pipe or a signal, and so is [refreshed](refresh).
     pub told: fn(),
     /// Before a publication that is made [in passing](publish_in_passing).
@@ -109,13 +111,15 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
         return outcome;
     }
     let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
-    single_thread::take_in_earnest(duties.before);
+    if !single_thread::RELIES.get() {
+        single_thread::take_in_earnest(duties.before);
+    }
     (duties.before)(&call);
     let is_wait = matches!(call, Call::Wait { .. } | Call::Ask(_));
     let ends_section =
         matches!(call, Call::Unlock(lock) | Call::UnlockOwn(lock) if commons::is_programs(lock));
     let outer = PRESENT_CALL.swap(if is_wait { A_WAIT } else { NEXT_NUMBER.fetch_add(1, Relaxed) }, Relaxed);
-    let outcome = runtime::call_until(call, deadline);
+    let outcome = (duties.make)(call, deadline);
     PRESENT_CALL.store(outer, Relaxed);
     HAS_HEARD.set(true);
     (duties.after)();
@@ -129,7 +133,7 @@ pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
 ///
 /// A handler may have interrupted any of the services, so it passes on only its stores. If those are ordered, it has already.
 pub fn publish_in_passing() {
-    if single_thread::is_single() || is_alone() {
+    if single_thread::has_nobody_to_wake() || is_alone() {
     } else if !runtime::in_handler() {
         if let Some(duties) = duties() {
             (duties.in_passing)();

@@ -30,6 +30,7 @@ const SHORTEST_REST_NANOSECONDS: u64 = 1_000_000;
 const LONGEST_REST_NANOSECONDS: u64 = 200_000_000;
 
 static UNBLOCK_INTERRUPTS: OnceLock<fn()> = OnceLock::new();
+static SURROUND: OnceLock<fn(&dyn Fn())> = OnceLock::new();
 static PUBLISHES: AtomicBool = AtomicBool::new(false);
 static IS_TOLD: AtomicBool = AtomicBool::new(false);
 static REST_ENDS: AtomicU64 = AtomicU64::new(0);
@@ -45,6 +46,11 @@ thread_local! {
 /// Has handlers run so from now on. The signal of interrupts is blocked during a trapped system call, and `unblock` must end that.
 pub fn begin(unblock: fn()) {
     UNBLOCK_INTERRUPTS.get_or_init(|| unblock);
+}
+
+/// Has `surround` given each handler to run.
+pub fn surround(surround: fn(&dyn Fn())) {
+    SURROUND.get_or_init(|| surround);
 }
 
 /// Has this process's handlers pass their stores on even if those are not ordered. It is about to take a signal in the place of a thread
@@ -119,7 +125,7 @@ pub(super) fn run(handler: &dyn Fn()) {
         if may_ask_for_pages() {
             exempt::end_for_handler();
         }
-        handler();
+        SURROUND.get().map_or_else(handler, |surround| surround(handler));
         IS_WAITING.set(was_waiting);
         // It may have forked.
         if joined() {

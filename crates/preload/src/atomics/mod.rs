@@ -126,12 +126,20 @@ pub fn is_worker() -> bool {
 
 /// Whether the caller is a thread of the program's, and others may be running.
 fn has_company() -> bool {
-    is_worker() && !single_thread::is_single()
+    is_worker() && !is_single()
 }
 
 /// Whether one of those may use this word.
 fn is_contested(word: usize) -> bool {
-    is_jobs(word) && !single_thread::is_single()
+    is_jobs(word) && !is_single()
+}
+
+/// A thread that sleeps may wake, and take any atomic for a flag. So the services first give up what they hold back.
+fn is_single() -> bool {
+    if single_thread::RELIES.get() {
+        synchronisation::before_joining_run();
+    }
+    single_thread::is_single()
 }
 
 /// Whether other threads may use this word.

@@ -18,6 +18,7 @@ use super::{code, is_worker, kept, posted, refresh, runs, sites, ticks};
 use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, signals, single_thread, stop};
+use crate::remote::sleepers;
 use crate::services::{output, settings, streams};
 use crate::trust::{reentry, strict};
 use crate::{heap, restart};
@@ -99,6 +100,7 @@ pub fn start() {
         }
     });
     IS_WATCHED.set(ticks::start());
+    sleepers::start(IS_WATCHED.get());
 }
 
 /// Starts it again in a copy of the process, if it was running.
@@ -214,7 +216,9 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     }
     if !in_program() || runtime::deferred().next().is_some() {
         return;
-    } else if runtime::in_handler() {
+    }
+    sleepers::tick(site);
+    if runtime::in_handler() {
         return tick_in_handler(site);
     }
     HANDLERS_TICKS.store(0, Relaxed);

@@ -15,6 +15,7 @@ use super::word::Word;
 use super::{crawling, lock_of, order_writes, publish, refresh, runs, spinning};
 use crate::base::cuts;
 use crate::heap;
+use crate::remote::sleepers;
 use crate::synchronisation::{self, insist};
 use crate::trust::strict;
 use lockclock::runtime;
@@ -26,6 +27,7 @@ use lockclock_protocol::call::Call;
 pub fn update(word: Word, site: usize, is_relaxed: bool, execute: &mut dyn FnMut() -> bool) {
     let update = || under_lock(word, site as u64, is_relaxed && runs::have_one_lock(), execute);
     crawling::time(site, || runtime::holding_handlers(|| strict::around_update(update)));
+    sleepers::note_cost();
 }
 
 fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() -> bool) -> Effect {

@@ -10,6 +10,8 @@
 //!
 //! An idle thread can run a signal's handler. So all this [ends](end_for_handlers) before a signal can reach one. If `main` has
 //! only blocked a signal for a while, and none was offered to another thread, no other has run, and it [begins again](begin_again).
+//!
+//! After that, and once the program has threads of its own, `main` is single only while it [relies](RELIES) on their being asleep.
 
 use super::commons::{self, Place, Record};
 use super::context::{Flag, MAIN, ProcessWide, Solo, in_program, is_alone, me};
@@ -39,8 +41,16 @@ static ELIDED: Solo<Vec<LockId>> = Solo::new();
 static HAS_SAVED: Flag = Flag::new();
 static HAS_TOLD: Flag = Flag::new();
 
+/// Whether `main` relies on all other threads' being [asleep](crate::remote::sleepers).
+pub static RELIES: Flag = Flag::new();
+
 /// Whether the caller is `main`, and no other thread can be running the program's code.
 pub fn is_single() -> bool {
+    RELIES.get() && in_program() || has_nobody_to_wake()
+}
+
+/// The same, and none will before `main` has let it.
+pub fn has_nobody_to_wake() -> bool {
     if IN_COMPANY.get() || !in_program() {
         return false;
     }
@@ -82,7 +92,7 @@ pub fn end_for_handlers() {
 
 fn end_because(reason: &Flag) {
     runtime::holding_handlers(|| {
-        if is_single() {
+        if has_nobody_to_wake() {
             runtime::ordering::resume();
             runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
         }
@@ -97,7 +107,7 @@ pub static IS_RUNNING_SHELL: Flag = Flag::new();
 /// Ends it if `main` has `blocked` a signal that the program handles, since another thread is to take that. libc blocks all for moments,
 /// so it is asked only where the mask may last.
 pub fn end_if_deaf(blocked: impl FnOnce() -> Signals) {
-    if !is_alone() && !runtime::in_handler() && is_single() && has_handled(blocked()) {
+    if !is_alone() && !runtime::in_handler() && has_nobody_to_wake() && has_handled(blocked()) {
         end_because(&IS_DEAF);
     }
 }
@@ -111,7 +121,7 @@ fn has_handled(blocked: Signals) -> bool {
 
 /// Undoes [`end_if_deaf`], if `main` has unblocked the signal. To be called just after a call that has shown its stores.
 pub fn begin_again() {
-    if !IS_DEAF.get() || IS_LEADING.get() || runtime::in_handler() || has_ended_for_good() {
+    if !IS_DEAF.get() || RELIES.get() || IS_LEADING.get() || runtime::in_handler() || has_ended_for_good() {
         return;
     }
     let unless_offered = |&mut has_offered: &mut bool| {
@@ -155,11 +165,13 @@ pub fn allow_offers() {
     EXCLUDES_OFFERS.set(false);
 }
 
-/// For a thread of a team, before the last barrier of a region, which passes the news on.
-pub fn before_idling() {
-    if runtime::inspect(|worker| worker.held().any(commons::is_programs)) {
+/// For a thread of a team, before the last barrier of a region, which passes the news on. Tells whether it holds a lock.
+pub fn before_idling() -> bool {
+    let holds_lock = runtime::inspect(|worker| worker.held().any(commons::is_programs));
+    if holds_lock {
         end();
     }
+    holds_lock
 }
 
 /// Runs `region`, which has other threads work for this one and leaves them idle again.
@@ -188,9 +200,17 @@ pub fn take_in_earnest(before: fn(&Call)) {
 
 /// The outcome of a call that need not be made.
 pub fn elide(call: &Call) -> Option<Outcome> {
-    if !is_single() {
-        return None;
-    }
+    if has_nobody_to_wake() { elide_in_any_case(call) } else { None }
+}
+
+/// The same if `main` [relies](RELIES). A tick or a handler may end that at any moment.
+pub fn elide_beside_sleepers(call: &Call) -> Option<Outcome> {
+    let is_held = matches!(*call, Call::Lock(lock) | Call::TryLock(lock) if holds(lock));
+    let call = call.clone();
+    runtime::privately(move || if RELIES.get() && !is_held { elide_in_any_case(&call) } else { None })
+}
+
+fn elide_in_any_case(call: &Call) -> Option<Outcome> {
     match *call {
         Call::Lock(lock) | Call::TryLock(lock) if !holds(lock) => ELIDED.with(|elided| elided.push(lock)),
         Call::Unlock(lock) | Call::UnlockOwn(lock) => ELIDED.with(|elided| {

@@ -10,6 +10,7 @@ use super::{Body, Function, Task, pool, thread_locals, with_task};
 use crate::base::context::MAIN;
 use crate::base::single_thread;
 use crate::libraries::refuse_private_routine;
+use crate::remote::sleepers;
 use crate::trap::delivery;
 use crate::trust;
 use libc::c_void;
@@ -47,6 +48,7 @@ impl Region {
         }
         refuse_private_routine(self.address());
         runtime::note_region(self.address(), true);
+        sleepers::stop_relying();
         further_down(|| {
             single_thread::in_company(|| {
                 trust::before_company();

@@ -9,6 +9,7 @@ use super::team::Team;
 use crate::base::context::{MAIN, Solo};
 use crate::base::stop;
 use crate::heap;
+use crate::remote::sleepers;
 use crate::threads::creation;
 use libc::c_void;
 use lockclock::runtime::{self, Note};
@@ -128,6 +129,7 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
     // SAFETY: `recruit` put it there.
     let (mut whole, place) = unsafe { argument.cast::<(Team, Option<Place>)>().read() };
     GIVEN_PLACE.get_or_init(|| place);
+    sleepers::set_pools(true);
     loop {
         runtime::note(Note::Idle);
         match whole.receive() {
@@ -140,6 +142,7 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
             Order::Run(_) | Order::Reduce(..) => {}
             Order::Regroup(larger) => whole = larger.seen_by(whole.number),
             Order::Leave => {
+                sleepers::set_pools(false);
                 super::reduction::give_room_back();
                 whole.barrier();
                 return std::ptr::null_mut();

@@ -8,6 +8,7 @@ use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Task};
 use crate::base::single_thread;
+use crate::remote::sleepers;
 use lockclock::runtime;
 use lockclock_protocol::posted::Meeting;
 
@@ -58,8 +59,8 @@ fn pass_last_barrier(team: Team, stays: bool, summon: fn(Team, u64)) {
     if team.is_alone() {
         return;
     }
-    if !team.is_leader() {
-        single_thread::before_idling();
+    if !team.is_leader() && single_thread::before_idling() {
+        sleepers::wake();
     }
     team.reduce(Meeting::End { others_stay: stays }, summon);
 }

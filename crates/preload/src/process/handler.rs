@@ -16,6 +16,7 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::system_calls::{self, Service, Support};
 use crate::base::{signals, single_thread, stop};
 use crate::libraries::loader;
+use crate::remote::sleepers;
 use crate::restart::{effects, files, watched};
 use crate::services::{output, settings};
 use crate::stdlib::clocks;
@@ -116,6 +117,9 @@ fn consider(call: SystemCall) -> Emulated {
     if only_allocates(call) || is_quick(call) || output::IS_PRINTING_EARLY.get() {
         return services::serve_program(call);
     }
+    if single_thread::RELIES.get() && (sleepers::is_asked() || may_wait_for_sleeper(call)) {
+        sleepers::stop_relying();
+    }
     if output::comes_before_stores(call) {
         output::before_printing();
         return runtime::ordering::withholding(|| services::serve_program(call));
@@ -125,7 +129,12 @@ fn consider(call: SystemCall) -> Emulated {
         single_thread::end_if_deaf(|| Signals(0).change_mask(libc::SIG_BLOCK));
     }
     // The call may wait for a thread that is polling for one of this one's stores, or that needs its page.
-    runtime::handlers::waiting(|| runtime::ordering::aside(|| services::serve_program(call)))
+    let serve = || runtime::handlers::waiting(|| runtime::ordering::aside(|| services::serve_program(call)));
+    if channels::lasts(call) { sleepers::in_kernel(serve) } else { serve() }
+}
+
+fn may_wait_for_sleeper(call: SystemCall) -> bool {
+    channels::may_wait(call) && !output::comes_before_stores(call) || channels::may_open_pipe(call)
 }
 
 /// libc makes these in the middle of other work, and none of them waits.

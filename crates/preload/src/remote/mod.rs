@@ -17,6 +17,7 @@ pub mod opened;
 pub mod parked;
 pub mod pieces;
 pub mod renumbering;
+pub mod sleepers;
 pub mod vacancies;
 
 pub use caller::{forget_nodes, locate, located, suppose_at};

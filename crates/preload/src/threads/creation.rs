@@ -6,6 +6,7 @@ use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
 use crate::base::{guards, rights, single_thread, stack, stop};
 use crate::libraries;
+use crate::remote::sleepers;
 use crate::services::stacks;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
@@ -156,6 +157,7 @@ fn create(
     blocked: Option<Signals>,
 ) -> Result<(), Refusal> {
     rights::refuse_own_root();
+    sleepers::wake();
     crate::trap::processor_timers::refuse_threads();
     let surroundings = Some(Surroundings::capture(role));
     let launch = stacks::lend_during(|lenders| {

@@ -2,7 +2,7 @@
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
 use crate::base::context::{MAIN, is_alone, me};
-use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::system_calls::Deed;
 use crate::remote::descriptors::{is_channel, regular};
 use crate::services::mappings::outsiders;
@@ -10,6 +10,7 @@ use crate::synchronisation::{publish_in_passing, refresh};
 use libc::*;
 use lockclock::interpose::kernel_locks;
 use lockclock::runtime;
+use rustix::fs::{AtFlags, CWD, FileType, statat};
 
 /// Whether it may both tell and hear, at a lock, a semaphore or a queue that the kernel keeps, and is made where its descriptor is.
 fn is_meeting(call: SystemCall) -> bool {
@@ -30,6 +31,24 @@ fn mouth(call: SystemCall) -> Option<c_int> {
 pub fn may_wait(call: SystemCall) -> bool {
     let descriptor = call.arguments[0] as c_int;
     waits_on_any_file(call) || is_transfer(call) && descriptor >= 0 && regular(descriptor).is_none()
+}
+
+/// Whether a call opens a named pipe, which waits for its other end.
+pub fn may_open_pipe(call: SystemCall) -> bool {
+    let has_folder = [SYS_openat, SYS_openat2].contains(&call.number);
+    let Some(path) = (call.deed() == Deed::Open).then(|| call.text(has_folder.into())).flatten() else {
+        return false;
+    };
+    let folder = if has_folder && call.arguments[0] as c_int != AT_FDCWD {
+        borrow(call.arguments[0] as c_int)
+    } else {
+        CWD
+    };
+    let mut copy = [0; PATH_MAX as usize];
+    let Some(name) = copy.get_mut(..path.count_bytes()) else { return false };
+    name.copy_from_slice(path.to_bytes());
+    let name = &*name;
+    statat(folder, name, AtFlags::empty()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo())
 }
 
 /// Whether a signal could cut a call short or fail it, on some kind of file.

@@ -97,6 +97,7 @@ pub fn finish(manner: Manner) {
     }
     // No handler may run, and none could tell: in one process the program would be gone by now.
     Signals::ALL_BUT_TRAPS.block_exactly();
+    remote::sleepers::before_ending();
     dying::IS_SUDDEN.set(!manner.flushes_files);
     runtime::pause::forbidden(|| {
         runtime::ordering::retire();

@@ -1,0 +1,355 @@
+//! Lets `main` be [single](single_thread) again while every other thread sleeps or has ended, as a progress bar's monitor or a library's
+//! pool does for nearly all its life.
+//!
+//! When `main` has paid for some sections, it takes a *census*: each thread that is asleep is *bound* to ask before it does anything more.
+//! If all are, `main` *relies* on that. Its locks are elided, and its atomics are plain. It stops relying before anything that may last, and
+//! within a tick of its timer once a thread has asked. It needs no new census to rely again, unless one has.
+//!
+//! Why it is safe. A bound thread runs none of the program's code, not even a handler, until `main`'s process has answered that it does not
+//! rely. By then `main` has published, and has taken in earnest the locks that it holds. In the census `main` takes the lock that each
+//! sleeper gave up last, so it sees all that any of their unlocks could have shown it, and the sleeper is in its queue. No sleeper holds
+//! another lock, and a signal to one's condition variable is never elided. An elided call still has all its [duties](crate::duties).
+//!
+//! That takes POSIX's ordering, and a job that no death of `main` leaves running.
+
+use crate::base::context::{Flag, MAIN, ProcessWide, Solo, in_program, is_alone, is_child, is_posix, me};
+use crate::base::single_thread::{self, RELIES};
+use crate::base::{commons, image};
+use lockclock::runtime::{self, Deadline, ordering};
+use lockclock_protocol::call::{Answer, Call, Outcome, Question};
+use lockclock_protocol::{CondId, LockId, WorkerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::time::Duration;
+
+/// `main` pays for so many sections before a census. That doubles after each that was in vain, so threads that are busy are seldom asked.
+const LEAST_PATIENCE: usize = 8;
+const MOST_PATIENCE: usize = 64;
+const MOST_PATIENCE_PER_THREAD: usize = 8;
+/// A thread asks again after so long, and twice as long each time. It waits for no response meanwhile, which would bar a checkpoint.
+const FIRST_REST: Duration = Duration::from_micros(100);
+const LONGEST_REST: Duration = Duration::from_millis(20);
+
+/// In `main`'s process, the bits that follow.
+static STATE: AtomicU8 = AtomicU8::new(0);
+/// No thread has asked since the latest census began, and that has not failed.
+const ALL_BOUND: u8 = 1;
+/// A thread that asks must wait, since `main` is trying the sleepers' locks, or relies on them.
+const CHECKING: u8 = 2;
+const RELYING: u8 = 4;
+
+/// Whether a timer will make `main` look for threads that have asked, and the program has not begun to end.
+static MAY_RELY: Flag = Flag::new();
+static CENSUS: Solo<Census> = Solo::new();
+
+static OWN: ProcessWide<Own> =
+    ProcessWide::new(Own { sleep: None, is_pools: false, is_in_handler: false, is_bound: false });
+/// False only if this thread has no [`Own::sleep`].
+static MAY_BE_ASLEEP: Flag = Flag::new();
+/// The name of the last of the program's locks that it has given up, or zero.
+static LAST_UNLOCKED: AtomicU64 = AtomicU64::new(0);
+
+/// What `main` knows of the others.
+#[derive(Default)]
+struct Census {
+    /// What they wait for.
+    conds: BTreeSet<CondId>,
+    /// One that was awake the last time, and so is asked first.
+    busy: Option<WorkerId>,
+    patience: usize,
+    /// Its sections since then.
+    paid: usize,
+    elided: usize,
+    is_under_way: bool,
+    own_code: Range<usize>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Sleep {
+    /// A condition variable and its mutex, which is held as the wait begins and as it ends.
+    wait: Option<(CondId, LockId)>,
+    last_unlocked: Option<LockId>,
+}
+
+struct Own {
+    sleep: Option<Sleep>,
+    /// A thread of an OpenMP pool runs only while some leader is awake, so it need ask only before a handler.
+    is_pools: bool,
+    is_in_handler: bool,
+    is_bound: bool,
+}
+
+/// To be called when the thread's timer has been started, or could not be.
+pub fn start(has_timer: bool) {
+    runtime::handlers::surround(around_handler);
+    MAY_RELY.set(has_timer && me() == MAIN && is_posix());
+}
+
+/// Makes a call by which the program synchronises, once its duties are done.
+pub fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
+    if me() == MAIN {
+        return make_in_main(call, deadline);
+    } else if MAY_BE_ASLEEP.get() {
+        wake();
+    }
+    match call {
+        Call::Wait { cond, lock, .. } => asleep(Some((cond, lock)), || {
+            note_unlock(lock);
+            runtime::call_until(call, deadline)
+        }),
+        Call::Ask(Question::Join(_)) => asleep(None, || runtime::call_until(call, deadline)),
+        Call::Unlock(lock) | Call::UnlockOwn(lock) => {
+            note_unlock(lock);
+            runtime::call_until(call, deadline)
+        }
+        _ => runtime::call_until(call, deadline),
+    }
+}
+
+fn note_unlock(lock: LockId) {
+    if commons::is_programs(lock) {
+        LAST_UNLOCKED.store(lock.0.0, Relaxed);
+    }
+}
+
+/// Runs `work`, in which the thread may sleep in the kernel.
+pub fn in_kernel<R>(work: impl FnOnce() -> R) -> R {
+    asleep(None, work)
+}
+
+fn asleep<R>(wait: Option<(CondId, LockId)>, work: impl FnOnce() -> R) -> R {
+    // A leader's team may be running.
+    if me() == MAIN || single_thread::is_leading() || OWN.with(|own| own.is_pools || own.is_in_handler) {
+        return work();
+    }
+    MAY_BE_ASLEEP.set(true);
+    OWN.with(|own| own.sleep = Some(Sleep { wait, last_unlocked: None }));
+    let result = work();
+    wake();
+    result
+}
+
+/// Says whether the calling thread is one of an OpenMP pool's.
+pub fn set_pools(is_pools: bool) {
+    OWN.with(|own| own.is_pools = is_pools);
+    wake();
+}
+
+/// Returns once the latest census no longer counts on this thread, and `main` does not rely on that.
+pub fn wake() {
+    if me() == MAIN {
+        STATE.fetch_and(!ALL_BOUND, SeqCst);
+        return stop_relying();
+    }
+    let is_bound = OWN.with(|own| {
+        own.sleep = None;
+        own.is_bound
+    });
+    if !is_bound {
+        return MAY_BE_ASLEEP.set(false);
+    }
+    let call = |call| _ = runtime::call(call).expect("the mutex of a wait is given up and taken in turn");
+    let (mut rest, mut given_up) = (FIRST_REST, None);
+    let ask = |()| STATE.fetch_and(!ALL_BOUND, SeqCst) & !ALL_BOUND;
+    while let Some(state @ 1..) = super::ask_briefly(MAIN, ask, ()) {
+        // `main` has had the mutex since this thread was bound. So the wait is over, and has taken it behind `main`'s back.
+        if state == RELYING
+            && may_call()
+            && let Some(lock) = runtime::inspect(|worker| worker.held().next())
+        {
+            call(Call::UnlockOwn(lock));
+            given_up = Some(lock);
+        }
+        ordering::aside(|| Deadline::after(rest).sleep());
+        runtime::pause::catch_up();
+        rest = LONGEST_REST.min(2 * rest);
+    }
+    OWN.with(|own| own.is_bound = false);
+    MAY_BE_ASLEEP.set(false);
+    if may_call() {
+        call(given_up.map_or(Call::Alive(me()), Call::Lock));
+    }
+}
+
+fn may_call() -> bool {
+    !runtime::in_handler() || runtime::handlers::may_call()
+}
+
+fn around_handler(handler: &dyn Fn()) {
+    if me() == MAIN || !in_program() || is_child() {
+        return handler();
+    }
+    let before = OWN.with(|own| (own.sleep, std::mem::replace(&mut own.is_in_handler, true)));
+    wake();
+    handler();
+    MAY_BE_ASLEEP.set(before.0.is_some());
+    OWN.with(|own| (own.sleep, own.is_in_handler) = before);
+}
+
+/// For a thread that is about to end the program.
+pub fn before_ending() {
+    MAY_RELY.set(false);
+    if !is_alone() {
+        wake();
+    }
+}
+
+/// The RPC of a census.
+fn bind((): ()) -> Option<Sleep> {
+    OWN.with(|own| {
+        let sleep = own.sleep.or((own.is_pools && !own.is_in_handler).then(Sleep::default))?;
+        let mutex = sleep.wait.map(|(_, lock)| lock);
+        runtime::inspect(move |worker| worker.held().all(|lock| Some(lock) == mutex)).then_some(())?;
+        own.is_bound = true;
+        let last = LockId(lockclock_memory::Address(LAST_UNLOCKED.load(Relaxed)));
+        Some(Sleep { last_unlocked: Some(last).filter(|last| last.0.0 != 0), ..sleep })
+    })
+}
+
+fn make_in_main(call: Call, deadline: Option<Deadline>) -> Outcome {
+    match call {
+        Call::Lock(lock) | Call::TryLock(lock) if commons::is_programs(lock) => rely_again(),
+        Call::Signal { cond, .. } if CENSUS.with(|census| census.conds.contains(&cond)) => wake(),
+        _ => {}
+    }
+    let ends_section =
+        matches!(call, Call::Unlock(lock) | Call::UnlockOwn(lock) if commons::is_programs(lock));
+    if RELIES.get()
+        && !is_asked()
+        && let Some(outcome) = single_thread::elide_beside_sleepers(&call)
+    {
+        CENSUS.with(|census| census.elided += usize::from(ends_section));
+        runtime::pause::catch_up();
+        return outcome;
+    }
+    stop_relying();
+    let outcome = runtime::call_until(call, deadline);
+    if ends_section {
+        note_cost();
+    }
+    outcome
+}
+
+/// Whether a thread is waiting for `main`, if that relies.
+pub fn is_asked() -> bool {
+    STATE.load(SeqCst) & ALL_BOUND == 0
+}
+
+/// To be told of each tick of the timer, and where it has found the thread. This library's own code may be about to act on being single.
+pub fn tick(site: usize) {
+    if RELIES.get() && is_asked() && !CENSUS.with(|census| census.own_code.contains(&site)) {
+        stop_relying();
+    }
+}
+
+/// To be called before `main` does what may last until another thread has run.
+pub fn stop_relying() {
+    if RELIES.get() && in_program() && !is_child() && may_call() {
+        runtime::holding_handlers(|| {
+            if RELIES.replace(false) {
+                ordering::resume();
+                runtime::call(Call::Publish).expect("a publication is never refused");
+                single_thread::take_in_earnest(|_| {});
+                STATE.fetch_and(!RELYING, SeqCst);
+            }
+        });
+    }
+}
+
+fn could_rely() -> bool {
+    MAY_RELY.get()
+        && !single_thread::is_leading()
+        && !runtime::in_handler()
+        && !is_child()
+        && !single_thread::is_single()
+        && !CENSUS.with(|census| census.is_under_way)
+        && runtime::inspect(|worker| worker.held().next().is_none())
+}
+
+fn rely_again() {
+    if STATE.load(SeqCst) == ALL_BOUND && could_rely() {
+        runtime::holding_handlers(|| {
+            ordering::show();
+            if STATE.compare_exchange(ALL_BOUND, ALL_BOUND | RELYING, SeqCst, SeqCst).is_ok() {
+                ordering::suspend();
+                RELIES.set(true);
+            }
+        });
+    }
+}
+
+/// To be told of each section and atomic update that `main` might have been spared.
+pub fn note_cost() {
+    if !could_rely() {
+        return;
+    }
+    let is_due = |census: &mut Census| {
+        census.paid += 1;
+        census.paid >= census.patience.max(LEAST_PATIENCE)
+    };
+    if STATE.load(SeqCst) == 0 && CENSUS.with(is_due) {
+        runtime::holding_handlers(|| {
+            let mut census = CENSUS.with(std::mem::take);
+            CENSUS.with(|it| it.is_under_way = true);
+            census.take();
+            CENSUS.with(|it| *it = census);
+        });
+    }
+    rely_again();
+}
+
+impl Census {
+    fn take(&mut self) {
+        STATE.store(ALL_BOUND, SeqCst);
+        let mut asked = BTreeSet::new();
+        let sleeps = runtime::privately(|| self.bind_all(&mut asked));
+        let is_free =
+            |lock| runtime::call(Call::TryLock(lock)).is_ok() && runtime::call(Call::UnlockOwn(lock)).is_ok();
+        let is_quiet = sleeps.is_some_and(|sleeps| {
+            let locks_of = |it: &Sleep| [it.wait.map(|(_, lock)| lock), it.last_unlocked];
+            let locks = runtime::privately(|| {
+                self.conds = sleeps.iter().filter_map(|it| Some(it.wait?.0)).collect();
+                BTreeSet::from_iter(sleeps.iter().flat_map(locks_of).flatten())
+            });
+            // No thread's own try may find one of these taken.
+            STATE.fetch_or(CHECKING, SeqCst) == ALL_BOUND && locks.into_iter().all(is_free)
+        });
+        // That shows it what the threads that have ended wrote.
+        runtime::call(Call::Alive(MAIN)).expect("it is never refused");
+        STATE.fetch_and(if is_quiet { ALL_BOUND } else { 0 }, SeqCst);
+
+        let most = MOST_PATIENCE + MOST_PATIENCE_PER_THREAD * asked.len();
+        let was_in_vain = self.elided < self.patience;
+        self.patience = if was_in_vain { most.min(2 * self.patience) } else { LEAST_PATIENCE };
+        (self.paid, self.elided) = (0, 0);
+        if self.own_code.is_empty() {
+            self.own_code = runtime::privately(|| image::code_around((bind as *const ()).addr()));
+        }
+    }
+
+    /// A thread may have created another just before it slept, so this goes on until there is no new one.
+    fn bind_all(&mut self, asked: &mut BTreeSet<WorkerId>) -> Option<Vec<Sleep>> {
+        let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
+        let (mut threads, mut sleeps) = (BTreeSet::from_iter(self.busy.take().filter(is_alive)), Vec::new());
+        loop {
+            asked.extend(&threads);
+            for (thread, answer) in super::ask_all(threads, bind, (), None) {
+                match answer {
+                    Some(Some(sleep)) => sleeps.push(sleep),
+                    None if !is_alive(&thread) => {}
+                    _ => self.busy = Some(thread),
+                }
+            }
+            if self.busy.is_some() {
+                return None;
+            }
+            threads = &super::others() - asked;
+            if threads.is_empty() {
+                return Some(sleeps);
+            }
+        }
+    }
+}
