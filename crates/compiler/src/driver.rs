@@ -2,7 +2,7 @@
 
 use crate::own_options::OwnOptions;
 use crate::step::{self, Step};
-use crate::{clang, gcc};
+use crate::{clang, devito, gcc};
 use anyhow::{Context, bail};
 use std::env;
 use std::ffi::OsString;
@@ -70,6 +70,7 @@ pub fn wrap(language: Language, arguments: Vec<OsString>, library: Option<&Path>
     let call = compiler.with(own.take(&arguments)?);
     // Only a call that goes through the PLT can be told from the taking of an address: see `link::binding`.
     let call = call.with(call.has("-fno-plt").then_some("-fplt"));
+    let call = call.with(devito::options(&call));
     let atomic_volatile = own.atomic_volatile;
 
     let [variable, ..] = language.names();

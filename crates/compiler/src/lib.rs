@@ -17,6 +17,7 @@ macro_rules! regex {
 }
 
 mod clang;
+mod devito;
 mod driver;
 mod gcc;
 mod handwritten;

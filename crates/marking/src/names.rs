@@ -22,7 +22,7 @@ pub fn stem(path: &[u8]) -> &[u8] {
 }
 
 /// The installed Python package that a file belongs to, with the libraries that its wheel has brought.
-pub(crate) fn python_package(path: &str) -> Option<&str> {
+pub fn python_package(path: &str) -> Option<&str> {
     let mut parts = path.split('/').skip_while(|part| !["site-packages", "dist-packages"].contains(part));
     parts.nth(1)?.split('.').next()
 }

@@ -145,6 +145,18 @@ const ENTRIES: &[Entry] = &[
         reason: "it uses its atomic caches only under the interpreter's lock",
     },
     Entry {
+        names: "py:numba py:llvmlite",
+        symbols: "",
+        when: When::Always,
+        reason: "it compiles under one lock, its atomics only count references, and its threads meet at mutexes or in OpenMP",
+    },
+    Entry {
+        names: "py:numexpr",
+        symbols: "",
+        when: When::Always,
+        reason: "it has no atomics, and its threads meet at mutexes and condition variables",
+    },
+    Entry {
         names: "libffi",
         symbols: "ffi_call",
         when: When::Always,

@@ -28,8 +28,8 @@ pub enum Bug {
     OldParcelApplied,
     /// A member goes on before the others have applied their slices.
     SlicesNotAwaited,
-    /// Every member applies all of a small parcel, where each has a slice.
-    SmallParcelInEverySlice,
+    /// A slice is applied by every member that has posted to it.
+    SliceAppliedByEveryPoster,
     /// A leader applies its team's parcels without a lock, though other threads are running.
     ReductionIgnoresOutsiders,
     /// A lock is taken in earnest, and its sections are still posted.

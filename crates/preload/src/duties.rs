@@ -3,7 +3,7 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::base::{outer_sections, stack};
+use crate::base::{outer_sections, single_thread, stack};
 use crate::remote::{coherence, descriptors, sleepers};
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
@@ -26,6 +26,7 @@ pub const ALL: Duties = Duties {
         sleepers::stop_relying();
     },
     before_brief_rpc: atomics::kept::give_up_quietly,
+    before_company: || heap::before(&Call::Publish),
     before_free: atomics::posted::before_free,
     before_watch: |must_wait| {
         if atomics::kept::has_one() && atomics::is_worker() && must_wait() {
@@ -72,6 +73,9 @@ fn pass_on(call: &Call) {
     mappings::unseen::show();
     settings::post_changes();
     mappings::transfers::refuse_handlers_writes();
-    heap::before(call);
+    heap::fresh::forget_all();
+    if !single_thread::RELIES.get() {
+        heap::before(call);
+    }
     locks::once::before(call);
 }

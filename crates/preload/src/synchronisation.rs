@@ -29,6 +29,8 @@ pub struct Duties {
     pub before_rpc: fn(),
     /// The same, if that process will not wait for anything. The program learns nothing by it.
     pub before_brief_rpc: fn(),
+    /// Before `main` lets a thread that has slept go on. It may be anywhere in the program.
+    pub before_company: fn(),
     /// Before this block of the heap is freed.
     pub before_free: fn(usize),
     /// Before an instruction that may have to wait for bytes that another thread holds back. It is given a test of whether that must.
@@ -178,6 +180,12 @@ pub fn before_rpc() {
 pub fn before_brief_rpc() {
     if let Some(duties) = duties() {
         (duties.before_brief_rpc)();
+    }
+}
+
+pub fn before_company() {
+    if let Some(duties) = duties() {
+        (duties.before_company)();
     }
 }
 

@@ -79,7 +79,7 @@ const NEED_REDUCTIONS: &[(Bug, &str)] = &[
     (Bug::SettledParcelLeft, "sum is wrong"),
     (Bug::ShownPageMissesUpdate, "own words"),
     (Bug::SlicesNotAwaited, "sum is wrong"),
-    (Bug::SmallParcelInEverySlice, "sum is wrong"),
+    (Bug::SliceAppliedByEveryPoster, "sum is wrong"),
     (Bug::TakenNameUnmarked, "sections' sum"),
     (Bug::UpdateOvertakesShadow, "own words"),
     (Bug::UpdateOvertakesWrites, "has overtaken"),

@@ -7,7 +7,7 @@ use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
 use lockclock_protocol::restart::Written;
 use lockclock_sys::image::ImageFile;
-use lockclock_sys::pages::{Mechanism, Pages};
+use lockclock_sys::pages::{Mechanism, Pages, with_execution};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -149,8 +149,9 @@ impl SharedMemory {
 }
 
 fn protect_copy(page: Page, more: MprotectFlags) {
+    let start = page.start().0 as _;
     // SAFETY: the page is a private copy, and a store that this refuses is made again after its fault.
-    unsafe { mprotect(page.start().0 as _, PAGE_SIZE, MprotectFlags::READ | more) }
+    unsafe { mprotect(start, PAGE_SIZE, with_execution(start, MprotectFlags::READ | more)) }
         .expect("cannot protect a copy of a page");
 }
 

@@ -16,6 +16,7 @@ pub mod execs;
 mod execute;
 pub mod foresight;
 pub mod futex;
+pub mod generated;
 pub mod kept;
 mod kmp;
 mod libraries;
@@ -40,6 +41,7 @@ pub use sites::{Found, is_libatomics};
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{commons, cuts, iostreams, layout, single_thread};
+use crate::heap::fresh;
 use crate::services::stacks;
 use crate::services::{output, thread_locals};
 use crate::synchronisation;
@@ -78,14 +80,27 @@ pub fn adopt(files: &[Found], has_one_lock: bool) {
 /// Does the work of the instruction that has trapped, and steps over it. False if the trap is none of ours.
 pub fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
-    let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
+    let generated = generated::instruction_at(address);
+    let Some((instruction, kind)) = generated.or_else(|| sites::instruction_at(address)) else {
+        return false;
+    };
+    let registers = &mut Registers(&mut context.uc_mcontext.gregs);
     match kind {
+        _ if generated.is_some() && generated::is_count(&instruction) => count(&instruction, registers),
         Kind::Fence if has_company() => spinning::around_trapped_fence(context, order_writes),
         Kind::Fence => {}
-        _ => perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs)),
+        _ => perform(&instruction, kind, registers),
     }
     context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true
+}
+
+/// Changes a count of references of Numba's, for which its shortcut has found no proof.
+fn count(instruction: &Instruction, registers: &mut Registers) {
+    runtime::holding_handlers(|| {
+        single_thread::note_if_single();
+        fresh::IS_COUNTING.during(|| perform(instruction, Kind::Other, registers));
+    });
 }
 
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
@@ -99,7 +114,7 @@ fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     }
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word.address()) };
-    if is_contested(word.address()) {
+    if !fresh::begins_at(word.address()) && is_contested(word.address()) {
         return threads::update(word, instruction.ip() as usize, kind == Kind::FloatingUpdate, &mut execute);
     }
     execute();

@@ -48,7 +48,7 @@ struct Pace {
 
 static PACE: Solo<Pace> = Solo::new();
 
-/// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
+/// To be called before a team's thread is started, or one that a team may follow. If it is the program's first, the program's atomics have one lock.
 pub fn choose_one_lock() {
     HAS_ONE_LOCK.set(have_one_lock() || is_alone());
 }

@@ -63,6 +63,11 @@ pub fn atomics_in(object: &Object) -> Atomics {
     Atomics { sites: found, may_hide_more }
 }
 
+/// The same for code that has just been compiled. `None` if it does not all read as that.
+pub fn atomics_in_generated(code: &[u8]) -> Option<Vec<usize>> {
+    Some(atomics_among(&decode_unlisted(code)?).into_iter().map(|(site, _)| site).collect())
+}
+
 /// Some linkers put a file's constants in the segment of its code, after the function that ends that.
 fn without_constants(segment: Range<usize>, object: &Object, functions: &[Range<usize>]) -> Range<usize> {
     let is_last = |&start: &usize| segment.contains(&start) && functions.iter().all(|it| it.start <= start);
@@ -176,7 +181,7 @@ fn gives_floating_result(code: &[Instruction]) -> bool {
 }
 
 /// Compilers write a fence as `mfence`, or as a locked `or` or `add` of zero on the stack.
-fn is_fence(instruction: &Instruction) -> bool {
+pub fn is_fence(instruction: &Instruction) -> bool {
     instruction.mnemonic() == Mnemonic::Mfence
         || instruction.has_lock_prefix()
             && matches!(instruction.mnemonic(), Mnemonic::Or | Mnemonic::Add)

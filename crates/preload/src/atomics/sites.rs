@@ -9,9 +9,10 @@ use super::scan_cache;
 use super::unblocking;
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Definition, Object};
+use crate::base::layout::GENERATED;
 use crate::base::stop;
 use crate::heap;
-use iced_x86::Instruction;
+use iced_x86::{Instruction, Mnemonic};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MprotectFlags, mprotect};
@@ -20,8 +21,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::RwLock;
 
-const HLT: u8 = 0xF4;
-const LONGEST_INSTRUCTION: usize = 15;
+pub(super) const HLT: u8 = 0xF4;
+pub(super) const LONGEST_INSTRUCTION: usize = 15;
 
 /// Files whose atomics are left alone, by the stems of their names. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our interposers.
@@ -132,17 +133,20 @@ pub fn are_any() -> bool {
 
 /// Whether this is the code of a file that has been given its traps.
 pub fn is_programs_code(address: usize) -> bool {
-    FILES.with(|files| files.iter().any(|file| !file.is_local && file.code.contains(&address)))
+    GENERATED.contains(&address)
+        || FILES.with(|files| files.iter().any(|file| !file.is_local && file.code.contains(&address)))
 }
 
 fn is_local(object: &Object) -> bool {
     LOCAL_FILES.iter().any(|stem| image::stem(object.file_name()) == stem.as_bytes())
         || object.is_this_library()
+        || object.is_llvmlite()
         || object.is_python() && !object.name.is_empty()
 }
 
 /// A file's atomics. The Python interpreter's need no traps, since its threads take turns under one mutex. Nor do
 /// MKL's, whose code takes a second to search: its spin locks are replaced, and the rest serve its private globals and its own threads.
+/// Nor do the atomic stores of Numba's runtime, which only give a new array its first count.
 fn search(object: &Object) -> Atomics {
     if object.is_mkl() {
         return Atomics::default();
@@ -150,6 +154,9 @@ fn search(object: &Object) -> Atomics {
     let mut found = scan_cache::atomics_in(object);
     if object.is_python() {
         found.sites.retain(|&(site, _)| !object.is_interpreter_at(site));
+    } else if object.file_name().starts_with(b"_nrt_python.") {
+        let end = object.span(libc::PF_X).end;
+        found.sites.retain(|&(site, _)| decode(site..end).mnemonic() != Mnemonic::Xchg);
     }
     found
 }

@@ -27,7 +27,7 @@ use lockclock_protocol::call::Call;
 pub fn update(word: Word, site: usize, is_relaxed: bool, execute: &mut dyn FnMut() -> bool) {
     let update = || under_lock(word, site as u64, is_relaxed && runs::have_one_lock(), execute);
     crawling::time(site, || runtime::holding_handlers(|| strict::around_update(update)));
-    sleepers::note_cost();
+    sleepers::after_update();
 }
 
 fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() -> bool) -> Effect {

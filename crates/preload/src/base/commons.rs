@@ -88,6 +88,7 @@ pub enum Place {
     /// Only a lock.
     Allocators,
     Mkl,
+    GeneratedCode,
 }
 
 impl Place {

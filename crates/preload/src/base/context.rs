@@ -73,6 +73,7 @@ impl<T> ProcessWide<T> {
 }
 
 /// Something that is so of this process, or not. Any thread or handler may ask, but the answer orders no other access.
+#[repr(transparent)]
 pub struct Flag(AtomicBool);
 
 impl Flag {

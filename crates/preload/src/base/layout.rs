@@ -4,6 +4,7 @@
 
 use lockclock_protocol::STACK_AREAS;
 pub use lockclock_protocol::heap::{CLASSES, VAST};
+use lockclock_sys::pages::EXECUTABLE;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use std::ops::Range;
 
@@ -22,6 +23,10 @@ pub const ATTACHMENTS: Range<usize> = 118 * TB..124 * TB;
 pub const LIBRARIES: Range<usize> = 18 * TB..19 * TB;
 /// What `dlopen` returns. Nothing is mapped there.
 pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
+/// What Numba has compiled, the shortcuts of its atomics, and the bytes that its traps have replaced.
+pub const GENERATED: Range<usize> = executable_third(0);
+pub const GENERATED_SHORTCUTS: Range<usize> = executable_third(1);
+pub const GENERATED_ORIGINALS: Range<usize> = executable_third(2);
 /// Where a process that overwrites itself with a checkpoint keeps its instructions for that.
 pub const SCRIPT: Range<usize> = TB..TB + 4 * GB;
 /// The stacks of threads that are too large for an arena.
@@ -37,6 +42,11 @@ const MAIN_ARENAS: usize = 1040;
 pub const THREAD_ARENAS: usize = (ARENAS.end - ARENAS.start) / ARENA_BYTES - MAIN_ARENAS;
 /// The part at the top of an arena that is libc's.
 pub const LIBC_BYTES: usize = 256 << 20;
+
+const fn executable_third(index: usize) -> Range<usize> {
+    let bytes = (EXECUTABLE.end - EXECUTABLE.start) / 3;
+    EXECUTABLE.start + index * bytes..EXECUTABLE.start + (index + 1) * bytes
+}
 
 /// The nodes know these too.
 const fn stack_area(index: usize) -> Range<usize> {
@@ -135,6 +145,7 @@ mod tests {
             LIBRARIES,
             HANDLES,
             SCRIPT,
+            EXECUTABLE,
             VAST,
             LARGE_STACKS,
             ARENAS,

@@ -21,8 +21,19 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question};
 use lockclock_protocol::job::Regime;
 
-// SAFETY: zero is false.
-static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
+/// What may run between regions, as threads other than `main` have announced too.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[repr(u8)]
+enum Rivals {
+    #[expect(dead_code, reason = "the record begins so")]
+    None,
+    Threads,
+    /// Those, and handlers in threads that are idle.
+    Handlers,
+}
+
+// SAFETY: zero is the first.
+static RIVALS: Record<Rivals> = unsafe { Record::at(Place::OwnThreads) };
 /// Whether this worker is leading a region, or has learnt that the program has threads of its own.
 static IN_COMPANY: Flag = Flag::new();
 /// In `main`'s process: whether an idle thread may be given a signal.
@@ -44,9 +55,25 @@ static HAS_TOLD: Flag = Flag::new();
 /// Whether `main` relies on all other threads' being [asleep](crate::remote::sleepers).
 pub static RELIES: Flag = Flag::new();
 
+/// Whether it has been found [single](is_single), and still is. Code that cannot ask reads this.
+pub static WAS_FOUND_SINGLE: Flag = Flag::new();
+
+/// Sets that, if it is so.
+pub fn note_if_single() {
+    WAS_FOUND_SINGLE.set(true);
+    if !is_single() {
+        WAS_FOUND_SINGLE.set(false);
+    }
+}
+
 /// Whether the caller is `main`, and no other thread can be running the program's code.
 pub fn is_single() -> bool {
     RELIES.get() && in_program() || has_nobody_to_wake()
+}
+
+/// The same within the runtime, for a caller that has left the program since the last call or region.
+pub fn was_single() -> bool {
+    RELIES.get() || me() == MAIN && !IN_COMPANY.get() && !IS_DEAF.get() && !has_ended_for_good()
 }
 
 /// The same, and none will before `main` has let it.
@@ -65,7 +92,7 @@ fn has_ended_for_good() -> bool {
 
 /// False only if the program has never called `pthread_create`, as far as that has been published to the caller.
 pub fn may_have_own_threads() -> bool {
-    HAS_OWN_THREADS.glance_at(|&has| has)
+    RIVALS.glance_at(|&rivals| rivals >= Rivals::Threads)
 }
 
 /// Whether this worker is leading a region.
@@ -75,8 +102,12 @@ pub fn is_leading() -> bool {
 
 /// To be called before any `pthread_create`, which passes the news on.
 pub fn end() {
-    if !may_have_own_threads() {
-        HAS_OWN_THREADS.announce(|has| *has = true);
+    announce(Rivals::Threads);
+}
+
+fn announce(new: Rivals) {
+    if RIVALS.glance_at(|&rivals| rivals < new) {
+        RIVALS.announce(|rivals| *rivals = if *rivals < new { new } else { *rivals });
     }
 }
 
@@ -85,7 +116,7 @@ pub fn end_for_handlers() {
     if is_alone() || !in_program() || runtime::in_handler() && !runtime::handlers::may_call() {
         return;
     } else if me() != MAIN {
-        return end();
+        return announce(Rivals::Handlers);
     }
     end_because(&HAS_IDLE_HANDLERS);
 }
@@ -97,6 +128,7 @@ fn end_because(reason: &Flag) {
             runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
         }
         reason.set(true);
+        WAS_FOUND_SINGLE.set(false);
         IN_COMPANY.set(true);
     });
 }
@@ -152,13 +184,13 @@ pub fn allows_offer() -> bool {
     })
 }
 
-/// For `main`, whose whole team is at a barrier: whether no other code of the program's can run, from now until [`allow_offers`].
-pub fn exclude_others() -> bool {
+/// For `main`, whose whole team is at a barrier: whether no other thread can run a handler, from now until [`allow_offers`].
+pub fn exclude_handlers() -> bool {
     let has_offered = HAS_OFFERED.with(|has_offered| {
         EXCLUDES_OFFERS.set(true);
         *has_offered
     });
-    !has_offered && !has_ended_for_good()
+    !has_offered && !HAS_IDLE_HANDLERS.get() && RIVALS.glance_at(|&rivals| rivals < Rivals::Handlers)
 }
 
 pub fn allow_offers() {
@@ -187,6 +219,7 @@ pub fn holds(lock: LockId) -> bool {
 
 /// To be called before any call that is not elided. Each lock is taken as the program's call would have taken it.
 pub fn take_in_earnest(before: fn(&Call)) {
+    WAS_FOUND_SINGLE.set(false);
     runtime::holding_handlers(|| {
         if HAS_SAVED.get() && !HAS_TOLD.replace(true) && runtime::welcome().job.regime == Regime::Stop {
             runtime::call(Call::Ask(Question::SavedPrivately)).expect("it is never refused");

@@ -14,6 +14,8 @@ use super::books::{Order, Returns};
 use super::class::{self, Class};
 use super::depot;
 use super::large::{DISCARDED_BYTES, Large, TOLERATED_BYTES};
+use crate::base::context::{is_alone, is_posix};
+use crate::base::single_thread;
 use crate::base::stores::rewrite;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
@@ -84,6 +86,11 @@ pub struct Cache {
 pub enum Contents {
     Zeroes,
     Unknown,
+}
+
+/// Whether the caller's view of every free block is the latest, and no page can be lost while the job goes on.
+fn has_seen_all_writes() -> bool {
+    (is_alone() || single_thread::was_single()) && is_posix()
 }
 
 impl Cache {
@@ -166,7 +173,7 @@ impl Cache {
                 }
             } else {
                 self.renew(bytes.clone());
-                if was_recent || self.rewrite(bytes) {
+                if was_recent || has_seen_all_writes() || self.rewrite(bytes) {
                     return Some((block, Contents::Unknown));
                 }
             }
@@ -261,6 +268,7 @@ impl Cache {
         let ends = [(bytes.start, bytes.start), (bytes.end, bytes.end - 1)];
         let mut shared = ends.into_iter().filter(|(edge, _)| !edge.is_multiple_of(PAGE_SIZE));
         runtime::welcome().job.on_failure() == OnFailure::Stop
+            || has_seen_all_writes()
             || shared.all(|(_, byte)| {
                 let is_known =
                     !self.lost.contains(&Address(byte as u64).page()) && self.mark(byte | (PAGE_SIZE - 1));

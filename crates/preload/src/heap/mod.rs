@@ -3,6 +3,7 @@
 mod books;
 mod cache;
 mod depot;
+pub mod fresh;
 mod handed;
 mod labels;
 mod large;
@@ -46,7 +47,7 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
         class.filter(|_| malloc::IS_WRAPPED.get()).inspect(|&class| cache.prefer_recent(class));
         cache.take(class, size)
     };
-    CACHE.with(take).map(|taken| prepare(taken, size, zeroed))
+    CACHE.with(take).map(|taken| prepare(taken, size, zeroed)).inspect(|&block| fresh::note(block))
 }
 
 /// The size to ask for when a block of `old` bytes must be copied to grow to `new`. One that grows in small steps is then copied seldom.
@@ -119,6 +120,7 @@ pub fn free(block: usize) {
         std::process::abort();
     }
     crate::synchronisation::before_free(block);
+    fresh::forget(block);
     scratch::forget(block);
     CACHE.with(|cache| cache.free(block));
 }

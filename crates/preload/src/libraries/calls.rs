@@ -127,7 +127,7 @@ fn running_programs_code(root: &image::Object, arrivals: &[Arrival], work: impl 
 
 /// Enters a load in the catalogue, unless it has changed nothing. Gives the first load that had this handle, or
 /// nothing if the request only asks after one that is closed.
-fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option<usize> {
+fn list(mut request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option<usize> {
     let earlier =
         HANDLES.with(|handles| handles.iter().find(|(_, known)| **known == handle).map(|(&index, _)| index));
     let (root, mode) = (users::file_of(handle), request.mode);
@@ -144,6 +144,11 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Option
         return Some(index);
     }
     take_in(&arrivals, request.mode, true);
+    // No folder is searched for a file that every worker has from its start. So none need load the caller, as all would if this is global.
+    let is_own_name = |name: &CStr| name.to_bytes() == root.link_name();
+    if !layout::LIBRARIES.contains(&root.extent().start) && request.name.as_deref().is_none_or(is_own_name) {
+        request.caller = 0;
+    }
     let mut names: Vec<_> = arrivals.iter().flat_map(|arrival| arrival.object.needed()).collect();
     names.extend(request.name.as_deref().map(|name| image::file_name(name.to_bytes())));
     let rivals = rivals_of(&arrivals, request.mode);

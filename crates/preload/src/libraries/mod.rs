@@ -17,10 +17,12 @@ mod first_values;
 mod fortrans_runtime;
 mod libffi;
 mod libomp;
+mod llvmlite;
 pub mod loader;
 mod mkl;
 mod mpi;
 mod openblas;
+pub mod python;
 pub mod renewal;
 pub mod startup;
 pub mod statics;
@@ -65,8 +67,14 @@ pub fn is_programs(address: usize) -> bool {
 /// and hand them over with plain stores, so sooner or later one would run half a task.
 pub fn refuse_thread(routine: usize) {
     if image::around(routine).is_some_and(|library| library.file_name().starts_with(b"libtbb")) {
+        let has_numba = image::objects().iter().any(|it| it.file_name().starts_with(b"tbbpool."));
         stop(format_args!(
-            "had TBB start threads, which cannot work across machines; use OpenMP, or threads of your own"
+            "had TBB start threads, which cannot work across machines; {}",
+            if has_numba {
+                "have Numba use OpenMP, with NUMBA_THREADING_LAYER=omp"
+            } else {
+                "use OpenMP, or threads of your own"
+            }
         ));
     }
     refuse_newer_python(routine);
@@ -146,6 +154,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
             thread_data::set_apart(&arrival.object);
         }
         libffi::share_closures(&arrival.object);
+        llvmlite::share_code(&arrival.object);
     }
     arrivals.iter().filter(|it| it.constructors.is_none()).for_each(|it| heap::wrappers::bind(&it.object));
     arrivals.iter().for_each(|it| openblas::take_in(&it.object));
@@ -181,10 +190,10 @@ fn bind_to_interposers(arrivals: &[loader::Arrival]) {
     }
 }
 
-/// Loads the library at `address`, if another worker has put one there. False if there is nothing new.
+/// Loads the library or the generated code at `address`, if another worker has put one there. False if there is nothing new.
 #[inline]
 pub fn reach(address: usize) -> bool {
-    layout::LIBRARIES.contains(&address) && load_around(address)
+    layout::LIBRARIES.contains(&address) && load_around(address) || llvmlite::reach(address)
 }
 
 #[cold]

@@ -57,6 +57,7 @@ impl Region {
             })
         });
         single_thread::begin_again();
+        sleepers::after_region();
         single_thread::end_if_deaf(delivery::usual_mask);
         runtime::holding_handlers(|| {
             if single_thread::is_single() && !runtime::in_handler() {

@@ -6,7 +6,7 @@ use super::team::Team;
 use super::{allocate, free, with_task};
 use crate::atomics::posted::{self, OwnThread};
 use crate::base::context::{MAIN, Solo, me};
-use crate::base::single_thread;
+use crate::remote::sleepers;
 use crate::services::settings;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::{Address, PAGE_SIZE, Page};
@@ -50,7 +50,7 @@ impl Team {
                 let mut log = posted::take_log();
                 member.reduce(&mut log, kind, posted::commons(), &mut mate).await;
                 posted::return_log(log);
-                single_thread::allow_offers();
+                sleepers::admit_others();
             };
             let mut work = pin!(work);
             while runtime::holding_handlers(|| work.as_mut().poll(&mut Context::from_waker(Waker::noop())))
@@ -68,11 +68,9 @@ impl Team {
 
     /// Applies this member's share of a meeting's updates, and waits for the others.
     pub fn apply_slice(self, meeting: u64, stays: bool) {
-        let (member, limits) = (self.member(), runtime::welcome().job.limits);
+        let member = self.member();
         runtime::holding_handlers(move || {
-            runtime::on_private_stack(move || {
-                posted::run(member.apply_slice(meeting, &limits, &mut OwnThread))
-            })
+            runtime::on_private_stack(move || posted::run(member.apply_slice(meeting, &mut OwnThread)))
         });
         self.meet(stays, None);
     }
@@ -150,7 +148,7 @@ impl Teammate for Mate<'_> {
     }
 
     fn is_team_alone(&mut self) -> bool {
-        me() == MAIN && with_task(|task| task.lineage.active_level) == 1 && single_thread::exclude_others()
+        me() == MAIN && with_task(|task| task.lineage.active_level) == 1 && sleepers::exclude_others()
     }
 
     async fn summon(&mut self, meeting: u64) {

@@ -9,7 +9,9 @@ use crate::base::context::{Flag, in_program, is_child};
 use crate::base::interposers::interposers;
 use crate::base::layout::{self, Arena};
 use crate::base::provisos::Proviso;
+use crate::base::single_thread;
 use crate::base::{arenas, iostreams, locales, stack, stop, trampolines};
+use crate::remote::sleepers;
 use crate::services::stacks;
 use crate::services::streams;
 use crate::{fortran, libraries, trust};
@@ -156,7 +158,21 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
 
 /// Runs each handler that `take` gives.
 fn run_each(status: c_int, take: impl Fn(&mut Handlers) -> Option<(Handler, Proviso)>) {
-    for (handler, _) in from_fn(|| HANDLERS.with(&take)).filter(|(_, proviso)| proviso.holds()) {
+    // C++'s libraries leave thousands. Only the program's threads use the list, so `main` needs its lock but once while it stays single.
+    let mut has_locked = false;
+    let next = || {
+        runtime::holding_handlers(|| {
+            if std::mem::replace(&mut has_locked, true) && single_thread::WAS_FOUND_SINGLE.get() {
+                // SAFETY: no other thread can run, and the lock has shown this one the list.
+                return runtime::privately(|| take(unsafe { &mut *HANDLERS.pointer() }));
+            }
+            single_thread::note_if_single();
+            let handler = HANDLERS.with(&take);
+            sleepers::after_update();
+            handler
+        })
+    };
+    for (handler, _) in from_fn(next).filter(|(_, proviso)| proviso.holds()) {
         // SAFETY: the program gave the function with this argument.
         unsafe {
             match handler {

@@ -3,7 +3,7 @@
 use super::checkpoint::{self, rank};
 use super::{children, ending, exit, handler, lifecycle};
 use crate::base::context::{ACTIVE, MAIN, THREADED, me};
-use crate::base::image::{self, Constructor, Identity, Object};
+use crate::base::image::{self, Constructor, Identity};
 use crate::base::interposers::interposers;
 use crate::base::neighbours::{self, Neighbours};
 use crate::base::program::{
@@ -70,7 +70,8 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     crate::restart::watched::start();
     hide_from_children();
     cores::undo_binding();
-    size_pythons_teams();
+    // SAFETY: the process has only this thread.
+    unsafe { libraries::python::set_defaults() };
     synchronisation::impose(duties::ALL);
     neighbours::introduce(Neighbours {
         around_unseen_writes: |files, work| transfers::around_unseen_writes(files, work),
@@ -118,16 +119,6 @@ fn check_files(expected: &[Identity]) {
              stack limit (ulimit -s)",
             name(theirs)
         ));
-    }
-}
-
-/// Python's packages do not ask OpenMP how many threads to use. Unless this variable says, they count one machine's.
-fn size_pythons_teams() {
-    const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
-    let is_python = || image::objects().iter().any(Object::is_python);
-    if me() == MAIN && !is_set(TEAM_VARIABLE) && is_python() {
-        // SAFETY: the process has only this thread.
-        unsafe { env::set_var(TEAM_VARIABLE, cores::processors().to_string()) };
     }
 }
 

@@ -13,8 +13,10 @@
 //! That takes POSIX's ordering, and a job that no death of `main` leaves running.
 
 use crate::base::context::{Flag, MAIN, ProcessWide, Solo, in_program, is_alone, is_child, is_posix, me};
+use crate::base::layout::GENERATED_SHORTCUTS;
 use crate::base::single_thread::{self, RELIES};
 use crate::base::{commons, image};
+use crate::synchronisation;
 use lockclock::runtime::{self, Deadline, ordering};
 use lockclock_protocol::call::{Answer, Call, Outcome, Question};
 use lockclock_protocol::{CondId, LockId, WorkerId};
@@ -37,12 +39,14 @@ const LONGEST_REST: Duration = Duration::from_millis(20);
 static STATE: AtomicU8 = AtomicU8::new(0);
 /// No thread has asked since the latest census began, and that has not failed.
 const ALL_BOUND: u8 = 1;
-/// A thread that asks must wait, since `main` is trying the sleepers' locks, or relies on them.
+/// A thread that asks must wait, since `main` is trying the sleepers' locks or applying its team's updates, or else since it relies.
 const CHECKING: u8 = 2;
 const RELYING: u8 = 4;
 
 /// Whether a timer will make `main` look for threads that have asked, and the program has not begun to end.
 static MAY_RELY: Flag = Flag::new();
+/// Whether a reduction in the present region has found them not all bound.
+static HAS_MISSED_THEM: Flag = Flag::new();
 static CENSUS: Solo<Census> = Solo::new();
 
 static OWN: ProcessWide<Own> =
@@ -240,7 +244,8 @@ pub fn is_asked() -> bool {
 
 /// To be told of each tick of the timer, and where it has found the thread. This library's own code may be about to act on being single.
 pub fn tick(site: usize) {
-    if RELIES.get() && is_asked() && !CENSUS.with(|census| census.own_code.contains(&site)) {
+    let is_own = || GENERATED_SHORTCUTS.contains(&site) || CENSUS.with(|it| it.own_code.contains(&site));
+    if RELIES.get() && is_asked() && !is_own() {
         stop_relying();
     }
 }
@@ -251,6 +256,7 @@ pub fn stop_relying() {
         runtime::holding_handlers(|| {
             if RELIES.replace(false) {
                 ordering::resume();
+                synchronisation::before_company();
                 runtime::call(Call::Publish).expect("a publication is never refused");
                 single_thread::take_in_earnest(|_| {});
                 STATE.fetch_and(!RELYING, SeqCst);
@@ -281,8 +287,37 @@ fn rely_again() {
     }
 }
 
-/// To be told of each section and atomic update that `main` might have been spared.
-pub fn note_cost() {
+/// For `main`, whose whole team is at a barrier: whether no other code of the program's can run, from now until [`admit_others`].
+pub fn exclude_others() -> bool {
+    let excludes_threads = || {
+        let are_bound = STATE.compare_exchange(ALL_BOUND, ALL_BOUND | CHECKING, SeqCst, SeqCst).is_ok();
+        HAS_MISSED_THEM.set(!are_bound);
+        CENSUS.with(|census| census.elided += usize::from(are_bound));
+        are_bound
+    };
+    single_thread::exclude_handlers() && (!single_thread::may_have_own_threads() || excludes_threads())
+}
+
+pub fn admit_others() {
+    STATE.fetch_and(!CHECKING, SeqCst);
+    single_thread::allow_offers();
+}
+
+/// To be called when `main` has ended a region.
+pub fn after_region() {
+    if HAS_MISSED_THEM.replace(false) {
+        note_cost();
+    }
+}
+
+/// To be told of each atomic update that was contested, and of its like.
+pub fn after_update() {
+    note_cost();
+    rely_again();
+}
+
+/// To be told of each section, update or reduction that might have been spared its lock.
+fn note_cost() {
     if !could_rely() {
         return;
     }
@@ -298,7 +333,6 @@ pub fn note_cost() {
             CENSUS.with(|it| *it = census);
         });
     }
-    rely_again();
 }
 
 impl Census {

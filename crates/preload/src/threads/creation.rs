@@ -1,6 +1,6 @@
 //! `pthread_create`: what a new thread's worker is told, and the call that starts it.
 
-use crate::base::context::THREADED;
+use crate::base::context::{THREADED, is_alone};
 use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
@@ -127,11 +127,15 @@ pub unsafe fn create_for_program(
     // SAFETY: as above.
     let blocked = unsafe { read_mask(attributes) };
     libraries::refuse_thread(routine as usize);
+    let role = company::role_for(routine as usize);
+    if role == Role::Background || is_alone() && crate::trust::may_have_teams() {
+        crate::atomics::runs::choose_one_lock();
+    }
     single_thread::end();
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };
-    match create(handle, company::role_for(routine as usize), routine, argument, stack_bytes, None, blocked) {
+    match create(handle, role, routine, argument, stack_bytes, None, blocked) {
         Err(_) => libc::EAGAIN,
         Ok(()) if detached => join::detach(handle),
         Ok(()) => 0,

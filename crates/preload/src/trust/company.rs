@@ -18,7 +18,7 @@ pub enum Role {
     Programs,
     /// It runs only while its leader leads a region, or has ended.
     Idle,
-    /// The Python interpreter has created it, and it has run only trusted code. Marked code has gates in its process too.
+    /// The Python interpreter or a package on the trusted list has created it, and it has run only trusted code. Marked code has gates in its process too.
     Background,
 }
 
@@ -42,8 +42,8 @@ static CENSUS: Solo<Census> = Solo::new();
 /// The role of a thread that the program is about to create for this routine.
 pub fn role_for(routine: usize) -> Role {
     OWN.with(|own| own.has_children = true);
-    let is_pythons =
-        runtime::privately(|| image::around(routine).is_some_and(|it| it.is_interpreter_at(routine)));
+    let is_pythons = |it: image::Object| it.is_interpreter_at(routine) || files::is_trusted_package(&it);
+    let is_pythons = runtime::privately(|| image::around(routine).is_some_and(is_pythons));
     if is_pythons && !files::runtime_calls_marked_code() { Role::Background } else { Role::Programs }
 }
 

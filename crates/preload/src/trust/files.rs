@@ -6,6 +6,7 @@ use crate::base::image::{self, Definition, Object};
 use crate::base::program::first_argument;
 use lockclock::runtime;
 use lockclock_marking::class::{Class, Unknown, classify, name_for_data, name_for_inlines};
+use lockclock_marking::names::python_package;
 use lockclock_marking::policy::{Policy, Sharing};
 use lockclock_marking::{Symbols, note};
 use lockclock_memory::PAGE_SIZE;
@@ -68,6 +69,11 @@ pub fn is_trusted_library(file: &Object) -> bool {
     } else {
         is_trusted(&file.name.to_string_lossy(), &POLICY)
     }
+}
+
+/// Whether a file is part of a Python package that is on the list.
+pub fn is_trusted_package(file: &Object) -> bool {
+    python_package(&file.name.to_string_lossy()).is_some() && matches!(class_of(file), Class::Trusted(_))
 }
 
 fn sharing() -> Sharing {
@@ -179,6 +185,13 @@ pub fn sure_to_run(is_programs: bool) -> Option<Unknown> {
         }
         _ => None,
     })
+}
+
+/// Whether marked code that is loaded has OpenMP's regions.
+pub fn may_have_teams() -> bool {
+    let has_regions =
+        |file: &Object| [c"GOMP_parallel", c"__kmpc_fork_call"].iter().any(|it| file.imports(it));
+    runtime::privately(|| image::objects().iter().any(|file| has_regions(file) && is_marked(file)))
 }
 
 /// Whether the runtime may call marked code, which then can have no gate.

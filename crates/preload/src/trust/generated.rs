@@ -6,6 +6,7 @@ use crate::base::{detours, image, stop};
 use iced_x86::{Decoder, DecoderError, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
+use lockclock_sys::pages::EXECUTABLE;
 use rangemap::RangeMap;
 use rustix::mm::MprotectFlags;
 use std::ops::Range;
@@ -27,7 +28,12 @@ pub fn find() -> RangeMap<usize, MprotectFlags> {
     });
     let mut found: RangeMap<_, _> = String::from_utf8_lossy(&maps).lines().filter_map(executable).collect();
     let (objects, emulators) = (image::objects(), runtime::emulators_pages());
-    let known = objects.iter().flat_map(image::Object::code).chain(emulators).chain(detours::pages());
+    let known = objects
+        .iter()
+        .flat_map(image::Object::code)
+        .chain(emulators)
+        .chain(detours::pages())
+        .chain([EXECUTABLE]);
     known.filter(|code| !code.is_empty()).for_each(|code| found.remove(files::pages_of(code)));
     found
 }

@@ -17,7 +17,7 @@ mod labels;
 pub mod reentry;
 pub mod strict;
 
-pub use files::{note_search, policy};
+pub use files::{may_have_teams, note_search, policy};
 pub use labels::label;
 
 use crate::base::context::{ACTIVE, Flag, IS_PROGRAMS, in_program, is_alone, is_child};

@@ -57,6 +57,7 @@ pub(super) fn is_complete() -> bool {
 /// Follows a job that is known to be strict.
 pub(super) fn begin() {
     ordering::begin();
+    crate::heap::fresh::forget_all();
     IS_COMPLETE.set(true);
     gates::remove_files();
     reentry::survey();
@@ -150,6 +151,7 @@ pub(super) fn settle() {
 pub fn follow() {
     if !ordering::has_begun() && !is_alone() && JOBS.glance_at(|job| job.stage) != Stage::Unordered {
         ordering::begin();
+        crate::heap::fresh::forget_all();
     }
     settle();
 }

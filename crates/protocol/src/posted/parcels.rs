@@ -1,133 +1,162 @@
 //! A log as its thread leaves it in shared memory, for others to apply.
 //!
-//! Each member has a page, its *slot*. That has a header, and then a small log's records. A larger log lies elsewhere, with its records
-//! in the order of their *slices*, and the slot has the place at which each slice begins.
+//! Each member has a page, its *slot*, which begins with a header. A parcel's records are in the order of their *slices*, which are runs
+//! of pages, and its *index* has the place at which each slice begins. What does not fit in the slot lies elsewhere.
 
 use super::log::Record;
 use super::{Thread, join, split};
-use crate::LockId;
 use crate::types::call::Call;
+use crate::{Limits, LockId};
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 const WORD: u64 = size_of::<u32>() as u64;
-/// The meeting, the address of the records, and their length in words.
-const SLOT_HEADER: u64 = 6;
+/// The meeting, and then the address and the length in words of the index, and of the records.
+const SLOT_HEADER: u64 = 10;
 /// The page, the name, the batch and the length of the runs.
 const RECORD_HEADER: usize = 6;
-/// A slot has room for their places.
-const MOST_SLICES: u32 = 256;
-pub(super) const SLOT_ROOM: usize = PAGE_SIZE - (SLOT_HEADER * WORD) as usize;
+/// A slice, and its place.
+const INDEX_ENTRY: usize = 4;
+/// Each of them reads every slot.
+const MOST_APPLIERS: u32 = 256;
+const SLOT_WORDS: u64 = PAGE_SIZE as u64 / WORD - SLOT_HEADER;
 
-/// How a team's pages are shared out.
+/// Some words in shared memory.
 #[derive(Clone, Copy)]
-pub(super) struct Slicing {
-    slices: u32,
-    pages: u64,
-}
-
-impl Slicing {
-    /// So many `pages` in a row go to one member.
-    pub fn new(members: u32, pages: u64) -> Self {
-        Self { slices: members.min(MOST_SLICES), pages }
-    }
-
-    pub fn has(self, slice: u32) -> bool {
-        slice < self.slices
-    }
-
-    pub fn of(self, page: Page) -> u32 {
-        (page.0 / self.pages % u64::from(self.slices)) as u32
-    }
-}
-
-/// What a slot's header says.
-#[derive(Clone, Copy)]
-pub(super) struct Parcel {
-    slot: Address,
-    records: Address,
+pub(super) struct Span {
+    start: Address,
     words: u64,
+}
+
+impl Span {
+    fn part(self, words: Range<u64>) -> Self {
+        Self { start: after(self.start, words.start), words: words.end - words.start }
+    }
+
+    pub fn bytes(self) -> usize {
+        (self.words * WORD) as usize
+    }
+}
+
+/// What a slot says.
+pub(super) struct Parcel {
+    member: u32,
+    pub records: Span,
+    /// The records of each slice that it has.
+    slices: Vec<(u64, Span)>,
 }
 
 fn after(start: Address, words: u64) -> Address {
     Address(start.0 + words * WORD)
 }
 
-pub(super) fn bytes_of(records: &[Record]) -> usize {
-    records.iter().map(|record| RECORD_HEADER + record.runs.len()).sum::<usize>() * WORD as usize
+/// A log that is ready to be left.
+pub(super) struct Packed<'a> {
+    records: Vec<Record<'a>>,
+    index: Vec<u32>,
+    words: u64,
+    fits: bool,
 }
 
-/// Leaves records for this meeting in a slot, or else in some other `room`.
-pub(super) async fn write(
-    mut records: Vec<Record<'_>>,
-    (slot, room): (Address, Option<Address>),
-    meeting: u64,
-    slicing: Slicing,
-    thread: &mut impl Thread,
-) {
-    records.sort_by_key(|record| slicing.of(record.page));
-    let (start, mut words, mut places) = (room.unwrap_or(after(slot, SLOT_HEADER)), 0, Vec::new());
-    for Record { batch, name, page, runs } in records {
-        places.resize(slicing.of(page) as usize + 1, split(words));
-        let header = [split(page.0), split(name.map_or(0, |name| name.0.0)), [batch, runs.len() as u32]];
-        thread.store(after(start, words), header.as_flattened()).await;
-        thread.store(after(start, words + RECORD_HEADER as u64), runs).await;
-        words += (RECORD_HEADER + runs.len()) as u64;
+impl<'a> Packed<'a> {
+    pub fn new(mut records: Vec<Record<'a>>, limits: &Limits) -> Self {
+        let slice_of = |record: &Record| record.page.0 / limits.slice_pages;
+        records.sort_by_key(slice_of);
+        let (mut index, mut words) = (Vec::new(), 0);
+        for slice in records.chunk_by(|one, other| slice_of(one) == slice_of(other)) {
+            index.extend([slice_of(&slice[0]), words].map(split).as_flattened());
+            words += slice.iter().map(|record| (RECORD_HEADER + record.runs.len()) as u64).sum::<u64>();
+        }
+        let fits = index.len() as u64 + words <= SLOT_WORDS.min(limits.sliced_bytes as u64 / WORD);
+        Self { records, index, words, fits }
     }
-    if room.is_some() {
-        places.resize(slicing.slices as usize + 1, split(words));
-        thread.store(after(slot, SLOT_HEADER), places.as_flattened()).await;
+
+    /// The room that it needs beyond its slot, if any.
+    pub fn bytes_elsewhere(&self) -> Option<usize> {
+        (!self.fits).then(|| ((self.words + self.index.len() as u64) * WORD) as usize)
     }
-    thread.store(slot, [meeting, start.0, words].map(split).as_flattened()).await;
+
+    /// Leaves it for this meeting.
+    pub async fn write(self, slot: Address, room: Option<Address>, meeting: u64, thread: &mut impl Thread) {
+        let (in_slot, length) = (after(slot, SLOT_HEADER), self.index.len() as u64);
+        let start = room.unwrap_or(after(in_slot, length));
+        let index = if length <= SLOT_WORDS { in_slot } else { after(start, self.words) };
+        let mut place = start;
+        for Record { batch, name, page, runs } in self.records {
+            let header = [split(page.0), split(name.map_or(0, |name| name.0.0)), [batch, runs.len() as u32]];
+            thread.store(place, header.as_flattened()).await;
+            thread.store(after(place, RECORD_HEADER as u64), runs).await;
+            place = after(place, (RECORD_HEADER + runs.len()) as u64);
+        }
+        thread.store(index, &self.index).await;
+        thread.store(slot, [meeting, index.0, length, start.0, self.words].map(split).as_flattened()).await;
+    }
 }
 
 /// The parcels that these slots have for a meeting.
 pub(super) async fn find(slots: &[Address], meeting: u64, thread: &mut impl Thread) -> Vec<Parcel> {
     thread.call(Call::Foresee(slots.iter().map(|slot| slot.page()).collect())).await;
-    let mut parcels = Vec::new();
-    for &slot in slots {
+    let (mut parcels, mut indices) = (Vec::new(), Vec::new());
+    for (member, &slot) in (0..).zip(slots) {
         let mut header = [0; SLOT_HEADER as usize];
         thread.load(slot, &mut header).await;
-        let parcel = Parcel { slot, records: Address(join(&header[2..])), words: join(&header[4..]) };
+        let span = |at: usize| Span { start: Address(join(&header[at..])), words: join(&header[at + 2..]) };
         let is_current = join(&header) == meeting;
         planted::bug!(OldParcelApplied => let is_current = join(&header) != 0);
-        parcels.extend(is_current.then_some(parcel));
+        if is_current {
+            parcels.push(Parcel { member, records: span(6), slices: Vec::new() });
+            indices.push(span(2));
+        }
+    }
+    let words = read(&indices, thread).await;
+    let mut rest = &words[..];
+    for (parcel, index) in parcels.iter_mut().zip(indices) {
+        let entries = rest.split_off(..index.words as usize).expect("all were read").chunks(INDEX_ENTRY);
+        let ends = entries.clone().skip(1).map(|entry| join(&entry[2..])).chain([parcel.records.words]);
+        let slice = |(entry, end): (&[u32], _)| (join(entry), parcel.records.part(join(&entry[2..])..end));
+        parcel.slices = entries.zip(ends).map(slice).collect();
     }
     parcels
 }
 
-impl Parcel {
-    pub fn bytes(self) -> usize {
-        (self.words * WORD) as usize
-    }
-
-    /// Where the records of one slice lie, or of all.
-    async fn part(self, slice: Option<u32>, thread: &mut impl Thread) -> Range<u64> {
-        let Some(slice) = slice.filter(|_| self.records.page() != self.slot.page()) else {
-            return 0..self.words;
-        };
-        let mut places = [0; 4];
-        thread.load(after(self.slot, SLOT_HEADER + 2 * u64::from(slice)), &mut places).await;
-        join(&places)..join(&places[2..])
-    }
+pub(super) fn count_slices(parcels: &[Parcel]) -> usize {
+    BTreeSet::from_iter(parcels.iter().flat_map(|parcel| &parcel.slices).map(|&(slice, _)| slice)).len()
 }
 
-/// The words of these parcels' records, one after another. With a `slice`, most records of the others are left out.
-pub(super) async fn read(parcels: &[Parcel], slice: Option<u32>, thread: &mut impl Thread) -> Vec<u32> {
-    let (mut parts, mut pages) = (Vec::new(), PageMap::default());
+/// The member that applies slices for this one, in a team of that size. It is probably on the same node.
+pub(super) fn applier_for(member: u32, members: u32) -> u32 {
+    member - member % members.div_ceil(MOST_APPLIERS)
+}
+
+/// The records that a member is to apply, in the order of the parcels.
+///
+/// Each slice goes to one of those that have posted to it. So a sum that all add to is shared out evenly, and updates that each scatters
+/// over its own part of a grid stay where those pages are.
+pub(super) fn share_of(parcels: &[Parcel], member: u32, members: u32) -> Vec<Span> {
+    let mut posters = BTreeMap::<u64, Vec<u32>>::new();
     for parcel in parcels {
-        let part = parcel.part(slice, thread).await;
-        if !part.is_empty() {
-            let (start, last) = (after(parcel.records, part.start), after(parcel.records, part.end - 1));
-            pages.add_run(start.page()..last.page().next());
-            parts.push((start, (part.end - part.start) as usize));
-        }
+        parcel.slices.iter().for_each(|&(slice, _)| posters.entry(slice).or_default().push(parcel.member));
+    }
+    let is_own = |slice: u64| {
+        let posters = &posters[&slice];
+        planted::bug!(SliceAppliedByEveryPoster => return posters.contains(&member));
+        applier_for(posters[(slice % posters.len() as u64) as usize], members) == member
+    };
+    parcels.iter().flat_map(|parcel| &parcel.slices).filter(|it| is_own(it.0)).map(|it| it.1).collect()
+}
+
+/// All these words, one after another.
+pub(super) async fn read(spans: &[Span], thread: &mut impl Thread) -> Vec<u32> {
+    let mut pages = PageMap::default();
+    for span in spans.iter().filter(|span| span.words > 0) {
+        pages.add_run(span.start.page()..after(span.start, span.words - 1).page().next());
     }
     thread.call(Call::Foresee(pages)).await;
-    let mut words = vec![0; parts.iter().map(|part| part.1).sum()];
+    let mut words = vec![0; spans.iter().map(|span| span.words as usize).sum()];
     let mut rest = &mut words[..];
-    for (start, length) in parts {
-        thread.load(start, rest.split_off_mut(..length).expect("there is room for all")).await;
+    for span in spans {
+        thread.load(span.start, rest.split_off_mut(..span.words as usize).expect("there is room")).await;
     }
     words
 }

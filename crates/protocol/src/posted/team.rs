@@ -1,7 +1,7 @@
 //! A barrier at which a team's logs are applied: a reduction that takes no turn for each thread.
 //!
 //! Each member leaves its log as a [parcel](super::parcels), which its arrival publishes. The leader then applies all, in the order
-//! of the members, and a second barrier shows the result. If they are large, each member applies one slice of the pages, before a third.
+//! of the members, and a second barrier shows the result. If they are large or scattered, the members apply slices of the pages, before a third.
 //! At a region's end only the leader goes on, so the next region's beginning is that second barrier.
 //!
 //! A barrier with no logs must cost nothing. So a member with a log leaves a *wish*, for which all look afterwards. The leader then
@@ -11,11 +11,9 @@
 //! that span, so all take the same course. A wish is written again only two meetings later, when all have read it. A slot is written again only after the
 //! barrier that follows its last use. An arrival that is taken back has not counted, so nobody has looked at its parcel.
 
-use super::log::Record;
-use super::parcels::{self, SLOT_ROOM, Slicing};
+use super::parcels::{self, Packed};
 use super::settling::apply;
 use super::{Commons, Log, Thread, get, set, settle};
-use crate::Limits;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 
 /// The pages of a [`Table`]. The leader's has a horizon for each kind of meeting, and then the last meeting that was sliced.
@@ -23,6 +21,8 @@ const LEADERS: u64 = 0;
 const SLICED: u64 = 2;
 const WISHES: u64 = 1;
 const SLOTS: u64 = 2;
+/// With more slices than this the members apply them, however small. Their pages would all have to come to the leader.
+const LEADERS_SLICES: usize = 4;
 
 /// A team's shared memory for this, which begins as zeroes.
 #[derive(Clone, Copy, Debug)]
@@ -149,24 +149,21 @@ impl Member {
         }
         thread.meet_again().await;
         if get(thread, table.word(LEADERS, SLICED)).await == meeting {
-            self.apply_slice(meeting, &limits, thread).await;
+            self.apply_slice(meeting, thread).await;
             planted::bug!(SlicesNotAwaited => return);
             thread.meet_again().await;
         }
     }
 
-    fn slicing(&self, limits: &Limits) -> Slicing {
-        Slicing::new(self.table.members, limits.slice_pages)
-    }
-
     async fn leave(&self, log: &mut Log, thread: &mut impl Teammate) {
         thread.withhold_nothing().await;
-        let (limits, records) = (log.limits(), log.records());
-        let bytes = parcels::bytes_of(&records);
-        let room =
-            if bytes > SLOT_ROOM.min(limits.sliced_bytes) { Some(thread.room(bytes).await) } else { None };
-        let place = (self.table.slot(self.number), room);
-        parcels::write(records, place, self.meetings, self.slicing(&limits), thread).await;
+        let limits = log.limits();
+        let packed = Packed::new(log.records(), &limits);
+        let room = match packed.bytes_elsewhere() {
+            Some(bytes) => Some(thread.room(bytes).await),
+            None => None,
+        };
+        packed.write(self.table.slot(self.number), room, self.meetings, thread).await;
     }
 
     /// Passes the first barrier. A log that cannot wait for that is taken back, and settled.
@@ -188,16 +185,12 @@ impl Member {
     }
 
     /// Applies this member's share of the parcels of a meeting. The team's barrier must follow.
-    pub async fn apply_slice(&self, meeting: u64, limits: &Limits, thread: &mut impl Thread) {
-        let slicing = self.slicing(limits);
-        if slicing.has(self.number) {
+    pub async fn apply_slice(&self, meeting: u64, thread: &mut impl Thread) {
+        if parcels::applier_for(self.number, self.table.members) == self.number {
             let parcels = parcels::find(&self.table.slots(), meeting, thread).await;
-            let words = parcels::read(&parcels, Some(self.number), thread).await;
-            let is_own = |record: &Record| {
-                planted::bug!(SmallParcelInEverySlice => return true);
-                slicing.of(record.page) == self.number
-            };
-            apply(&Vec::from_iter(parcels::records(&words).filter(is_own)), thread).await;
+            let share = parcels::share_of(&parcels, self.number, self.table.members);
+            let words = parcels::read(&share, thread).await;
+            apply(&Vec::from_iter(parcels::records(&words)), thread).await;
         }
     }
 }
@@ -214,10 +207,12 @@ async fn collect(
     }
     let is_alone = thread.is_team_alone();
     planted::bug!(ReductionIgnoresOutsiders => let is_alone = true);
-    if is_alone && parcels.iter().map(|parcel| parcel.bytes()).sum::<usize>() > log.limits().sliced_bytes {
+    let (spans, limits) = (Vec::from_iter(parcels.iter().map(|parcel| parcel.records)), log.limits());
+    let is_large = spans.iter().map(|span| span.bytes()).sum::<usize>() > limits.sliced_bytes;
+    if is_alone && (is_large || parcels::count_slices(parcels) > LEADERS_SLICES) {
         return true;
     }
-    let words = parcels::read(parcels, None, thread).await;
+    let words = parcels::read(&spans, thread).await;
     let mut records = Vec::from_iter(parcels::records(&words));
     if is_alone {
         apply(&records, thread).await;

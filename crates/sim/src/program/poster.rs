@@ -203,7 +203,7 @@ impl Teammate for Hands<'_> {
         let (member, word) = self.summons.clone().expect("only the leader summons");
         self.thread.set(word, meeting).await;
         self.meet_again().await;
-        member.apply_slice(meeting, &self.limits.clone(), self).await;
+        member.apply_slice(meeting, self).await;
         self.meet_again().await;
     }
 }

@@ -253,7 +253,7 @@ impl Reductions {
                 poster.hands.meet_again().await;
             }
             if round.is_end && me > 0 && poster.get(summons).await != 0 {
-                member.apply_slice(index as u64 + 1, &self.limits, &mut poster.hands).await;
+                member.apply_slice(index as u64 + 1, &mut poster.hands).await;
                 poster.hands.meet(true).await;
                 poster.hands.meet_again().await;
             }

@@ -32,6 +32,19 @@ const MOST_KEPT_PAGES: usize = 8192;
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
+/// Shared pages here can be executed whenever they can be read. It must be a range of its own.
+pub const EXECUTABLE: Range<usize> = 20 << 40..(20 << 40) + (3 << 29);
+
+/// What pages from `start` on allow, if they are to allow `flags`.
+pub fn with_execution(start: *mut c_void, flags: MprotectFlags) -> MprotectFlags {
+    let is_code = EXECUTABLE.contains(&start.addr()) && flags.contains(MprotectFlags::READ);
+    if is_code { flags | MprotectFlags::EXEC } else { flags }
+}
+
+fn access_at(start: *mut c_void, access: ProtFlags) -> ProtFlags {
+    ProtFlags::from_bits_retain(with_execution(start, MprotectFlags::from_bits_retain(access.bits())).bits())
+}
+
 /// How faults on absent pages are provoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mechanism {
@@ -131,7 +144,7 @@ impl Pages {
     unsafe fn make_absent(&self, pages: &Range<Page>, placement: MapFlags) -> io::Result<()> {
         let (start, length) = span(pages);
         let is_closed = (self.has_bystanders)();
-        let access = if is_closed { ProtFlags::empty() } else { READ_WRITE };
+        let access = if is_closed { ProtFlags::empty() } else { access_at(start, READ_WRITE) };
         // SAFETY: the caller answers for `placement`. The rest touches only what has just been mapped.
         unsafe {
             if self.map_private(start, length, access, placement)? != start {
@@ -187,7 +200,7 @@ impl Pages {
             let flags = MapFlags::SHARED | MapFlags::FIXED | MapFlags::POPULATE;
             // SAFETY: the caller's promise.
             let mapped = unsafe {
-                mmap(start, length, access, flags, image, start as u64)
+                mmap(start, length, access_at(start, access), flags, image, start as u64)
                     .and_then(|_| madvise(start, length, Advice::LinuxDontFork))
             };
             mapped.expect("cannot map shared pages; is memory exhausted?");
@@ -210,7 +223,7 @@ impl Pages {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED | MapFlags::POPULATE;
         // SAFETY: the caller's promise.
         let mapped = unsafe {
-            mmap_anonymous(start, length, ProtFlags::READ, flags)
+            mmap_anonymous(start, length, access_at(start, ProtFlags::READ), flags)
                 .and_then(|_| madvise(start, length, Advice::LinuxDontFork))
         };
         mapped.expect("cannot map zeroes; is memory exhausted?");
@@ -380,7 +393,8 @@ fn already_filled(error: io::Error) -> io::Result<()> {
 unsafe fn protect(pages: &Range<Page>, flags: MprotectFlags) {
     let (start, length) = span(pages);
     // SAFETY: the caller's promise.
-    unsafe { mprotect(start, length, flags) }.expect("cannot change the protection of shared pages");
+    unsafe { mprotect(start, length, with_execution(start, flags)) }
+        .expect("cannot change the protection of shared pages");
 }
 
 fn span(pages: &Range<Page>) -> (*mut c_void, usize) {

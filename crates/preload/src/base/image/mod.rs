@@ -179,6 +179,11 @@ impl Object {
         self.symbol(c"Py_Initialize").is_some()
     }
 
+    /// Whether it is the LLVM that Numba compiles with.
+    pub fn is_llvmlite(&self) -> bool {
+        stem(self.file_name()) == b"libllvmlite"
+    }
+
     /// Whether that interpreter has the code at this address. An executable may have it linked in, beside code of its own. A linker
     /// keeps each library's code together, so the interpreter's lies between functions with Python's names.
     pub fn is_interpreter_at(&self, address: usize) -> bool {
