@@ -3,7 +3,7 @@
 use crate::{Address, Block, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 /// How many [`Word`]s an image has.
 pub const WORDS: u32 = 1 << 16;
@@ -51,6 +51,9 @@ pub trait Image {
 
     /// A word that all share.
     fn word(&self, word: Word) -> &AtomicU32;
+
+    /// The latest reading of the program's monotonic clock that has been made at this node, or that it has heard of.
+    fn latest_reading(&self) -> &AtomicU64;
 
     /// Wakes the workers that sleep on a word.
     fn wake(&self, word: Word);

@@ -17,7 +17,7 @@ pub fn freeze(wait: impl FnOnce(Vec<Range<usize>>) -> Option<String>, await_othe
     let resumption = with_driver(|driver| {
         let (resumption, ranges) = driver.prepare();
         let joined = take_line(&wait(ranges)?).and_then(|(line, image, welcome)| {
-            runtime().move_to(&line);
+            runtime().move_to(&line, &image);
             driver.rejoin(line, image, &welcome)
         });
         if let Err(error) = joined {

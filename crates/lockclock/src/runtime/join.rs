@@ -6,6 +6,7 @@ use super::inside::privately;
 use super::memory::SharedMemory;
 use super::state::{RUNTIME, Runtime, disown};
 use super::{alarm, fault, handlers, lookahead, signals};
+use lockclock_memory::Image;
 use lockclock_sys::address_space;
 use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
@@ -34,6 +35,7 @@ fn join() -> Runtime {
 
 fn set_up(description: &str) -> io::Result<Runtime> {
     let (line, image, welcome) = take_line(description)?;
+    let latest_reading = std::ptr::from_ref(image.latest_reading()).cast_mut().into();
     let memory = SharedMemory::new(&welcome.job, image)?;
     if welcome.job.outlives_workers() {
         lookahead::find_libc();
@@ -46,6 +48,7 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     unsafe { libc::pthread_atfork(None, None, Some(alarm::forget)) };
     Ok(Runtime {
         news: std::ptr::from_ref(line.news()).cast_mut().into(),
+        latest_reading,
         driver: Mutex::new(Driver::new(&welcome, line, memory)),
         welcome,
         stack: Stack::new()?,

@@ -5,6 +5,7 @@ use super::driver::Driver;
 use super::fatal::fatal;
 use super::inside::{INTERRUPT, privately};
 use super::space::{self, overlaps_shared};
+use lockclock_memory::Image;
 use lockclock_protocol::job::{Mode, Welcome};
 use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Event;
@@ -13,7 +14,7 @@ use rustix::process::getpid;
 use std::cell::Cell;
 use std::hint::black_box;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
 /// libc runs a thread's destructors up to this far above the shared part of its stack, into which calls then grow.
@@ -24,6 +25,8 @@ pub(super) struct Runtime {
     pub driver: Mutex<Driver>,
     /// What a call sleeps on.
     pub news: AtomicPtr<Event>,
+    /// The image's [latest reading](Image::latest_reading) of the clock, which is used without the driver.
+    pub latest_reading: AtomicPtr<AtomicU64>,
     /// For calls made on a shared stack.
     pub stack: Stack,
     /// Tells the worker from a child of `vfork`, which has the same memory.
@@ -36,8 +39,9 @@ impl Runtime {
         unsafe { &*self.news.load(Relaxed) }
     }
 
-    /// Says that this is now another process, with another line.
-    pub fn move_to(&self, line: &Line) {
+    /// Says that this is now another process, with another line and image.
+    pub fn move_to(&self, line: &Line, image: &dyn Image) {
+        self.latest_reading.store(std::ptr::from_ref(image.latest_reading()).cast_mut(), Relaxed);
         self.news.store(std::ptr::from_ref(line.news()).cast_mut(), Relaxed);
         self.process.store(getpid().as_raw_pid(), Relaxed);
     }

@@ -4,16 +4,19 @@
 //! therefore measures how far `main`'s clock is ahead of its [process's](lockclock_sys::clock), when the program first needs
 //! that, and adds this to each reading. Deadlines go the other way. A rank has its process's clock.
 //!
+//! That measurement may be off by a round trip. So nodes also pass the latest reading on with their messages, and a thread whose clock
+//! is behind that sets it forward, as in Lamport's rule for physical clocks.
+//!
 //! The kernel's other clocks that count from its boot are all read as this one.
 
-use super::context::{MAIN, in_program, is_rank, me};
+use super::context::{Flag, MAIN, in_program, is_rank, me};
 use super::system_call::SystemCall;
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime;
 use lockclock_sys::clock::{self, lead_of, moved_by};
 use rustix::io::Errno;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
 use std::time::Duration;
 
@@ -25,12 +28,14 @@ const SAMPLES: usize = 3;
 const LONGEST_UPTIME: Duration = Duration::from_secs(1_000_000_000);
 
 static ASK_MAIN: OnceLock<fn() -> Option<Duration>> = OnceLock::new();
-/// By how many nanoseconds `main`'s clock is ahead of this process's.
+/// By how many nanoseconds the program's clock is ahead of this process's.
 static LEAD: AtomicI64 = AtomicI64::new(0);
 /// Until when that holds, in nanoseconds, and after how many moves of this process it was measured.
 static TRUSTED_UNTIL: AtomicU64 = AtomicU64::new(0);
 static MOVES: AtomicU32 = AtomicU32::new(0);
-/// The latest reading, in nanoseconds. A new measurement must not set the clock back.
+/// False if the job was ending when the thread first asked. Its clock may then be days off.
+static IS_MEASURED: Flag = Flag::new();
+/// This thread's latest reading, in nanoseconds. Its node's begins anew at a restart.
 static LATEST: AtomicU64 = AtomicU64::new(0);
 
 /// Says how a thread reads the clock of `main`'s process. That gives nothing once the job is ending.
@@ -50,12 +55,23 @@ pub fn counts_from_boot(clock: clockid_t) -> bool {
 
 /// The time on the program's clock.
 pub fn now() -> timespec {
+    if !in_program() || !runtime::joined() {
+        return to_timespec(clock::now().max(Duration::from_nanos(LATEST.load(Relaxed))));
+    }
     let lead = lead();
-    let reading = moved_by(clock::now(), lead).as_nanos() as u64;
-    to_timespec(Duration::from_nanos(match lead {
-        0 => reading.max(LATEST.load(Relaxed)),
-        _ => reading.max(LATEST.fetch_max(reading, Relaxed)),
-    }))
+    let reading = runtime::with_latest_reading(|latest| {
+        // It is loaded first, so that a clock which is right is never behind it.
+        let least = latest.load(SeqCst).max(LATEST.load(Relaxed));
+        let measured = moved_by(clock::now(), lead).as_nanos() as u64;
+        let reading = measured.max(least);
+        LEAD.fetch_add((reading - measured) as i64, Relaxed);
+        LATEST.store(reading, Relaxed);
+        if me() == MAIN || IS_MEASURED.get() {
+            latest.fetch_max(reading, SeqCst);
+        }
+        reading
+    });
+    to_timespec(Duration::from_nanos(reading))
 }
 
 /// What the process's clock shows when the program's shows `moment`.
@@ -64,11 +80,11 @@ pub fn on_own_clock(moment: Duration) -> Duration {
 }
 
 fn lead() -> i64 {
-    if !in_program() || me() == MAIN {
+    if !in_program() {
         return 0;
     }
     let is_due = clock::now().as_nanos() as u64 >= TRUSTED_UNTIL.load(Relaxed);
-    if is_due || MOVES.load(Relaxed) != clock::moves() {
+    if me() != MAIN && (is_due || MOVES.load(Relaxed) != clock::moves()) {
         runtime::holding_handlers(measure);
     }
     LEAD.load(Relaxed)
@@ -85,8 +101,10 @@ fn measure() {
         (least, most) = (least.max(lead_of(mains, clock::now())), most.min(lead_of(mains, asked)));
     }
     if !(least..=most).contains(&LEAD.load(Relaxed)) {
-        LEAD.store(least.midpoint(most), Relaxed);
+        // A clock that is behind is soon set forward, but one that is ahead would set all others forward.
+        LEAD.store(least, Relaxed);
     }
+    IS_MEASURED.set(true);
 }
 
 fn to_timespec(time: Duration) -> timespec {

@@ -26,8 +26,8 @@ pub struct Service {
     tick_at: Option<Time>,
     recalls_at: Option<Time>,
     buffer: Vec<u8>,
-    /// The Lamport time that each member has last been sent.
-    told: FxHashMap<NodeId, Stamp>,
+    /// The Lamport time and the reading of the program's clock that each member has last been sent.
+    told: FxHashMap<NodeId, (Stamp, u64)>,
 }
 
 impl Service {
@@ -83,7 +83,7 @@ impl Service {
 
     /// Puts the engine's messages into their links, and times its next tick.
     pub fn flush(&mut self, traffic: &mut Traffic, now: Time) {
-        let time = self.engine.time();
+        let (time, reading) = (self.engine.time(), self.engine.latest_reading());
         for (to, message) in self.engine.outbox().iter() {
             let is_notice = matches!(message, Message::PageUser(_, ToPageUser::WriteNotice { .. }));
             let send = if is_notice { Links::send_notice } else { Links::send };
@@ -92,8 +92,9 @@ impl Service {
                 postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
                 send(&mut self.links, *to, &self.buffer)
             };
-            let is_behind = self.told.insert(*to, time).unwrap_or_default() < time;
-            let ahead = if is_behind { put(&Message::Time(time)) } else { 0 };
+            let (last_time, last_reading) = self.told.insert(*to, (time, reading)).unwrap_or_default();
+            let mut ahead = if last_time < time { put(&Message::Time(time)) } else { 0 };
+            ahead += if last_reading < reading { put(&Message::Reading(reading)) } else { 0 };
             traffic.count_message(message.purpose(), ahead + put(message));
         }
         self.engine.outbox().clear();

@@ -131,6 +131,9 @@ pub enum Message {
         /// Those of all.
         tombstones: Vec<(Range<Page>, Stamp)>,
     },
+    /// The latest reading of the program's clock that the sender knows of, ahead of any other message if that has moved on.
+    /// So no reading is earlier than one that the program has ordered before it.
+    Reading(u64),
 }
 
 /// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.

@@ -48,7 +48,7 @@ impl Message {
                 | ToPageUser::Relay { .. }
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
-            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) => Purpose::Grants,
+            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) | Self::Reading(_) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) | Self::HeldBack(..) => {
                 Purpose::Publications
             }

@@ -7,7 +7,7 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 /// Words that are made together, when the first of them is used.
 const WORDS_AT_ONCE: usize = 256;
@@ -25,12 +25,19 @@ struct Shared {
     freed: RefCell<BTreeSet<Page>>,
     words: Vec<OnceCell<Box<[AtomicU32]>>>,
     woken: RefCell<Vec<Word>>,
+    latest_reading: AtomicU64,
 }
 
 impl Default for Shared {
     fn default() -> Self {
         let words = (0..WORDS as usize / WORDS_AT_ONCE).map(|_| OnceCell::new()).collect();
-        Self { pages: RefCell::default(), freed: RefCell::default(), words, woken: RefCell::default() }
+        Self {
+            pages: RefCell::default(),
+            freed: RefCell::default(),
+            words,
+            woken: RefCell::default(),
+            latest_reading: AtomicU64::new(0),
+        }
     }
 }
 
@@ -85,6 +92,10 @@ impl Image for SharedImage {
     fn word(&self, Word(word): Word) -> &AtomicU32 {
         let make = || (0..WORDS_AT_ONCE).map(|_| AtomicU32::new(0)).collect();
         &self.shared.words[word as usize / WORDS_AT_ONCE].get_or_init(make)[word as usize % WORDS_AT_ONCE]
+    }
+
+    fn latest_reading(&self) -> &AtomicU64 {
+        &self.shared.latest_reading
     }
 
     fn wake(&self, word: Word) {

@@ -25,18 +25,21 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use windows::{Window, Windows};
 
 const WORDS_BYTES: usize = WORDS as usize * size_of::<AtomicU32>();
 /// All that lies beyond the last page.
-const TAIL_BYTES: usize = WORDS_BYTES + size_of::<Tripwires>();
+const TAIL_BYTES: usize = WORDS_BYTES + LINE_BYTES + size_of::<Tripwires>();
+/// The latest reading of the clock has a cache line to itself.
+const LINE_BYTES: usize = 64;
 
 /// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
 pub struct ImageFile {
     file: OwnedFd,
     /// They lie beyond the last page, where no fetch or eviction reaches. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
+    latest_reading: &'static AtomicU64,
     tripwires: &'static Tripwires,
     windows: Windows,
     /// Each is started when it is first wanted.
@@ -70,8 +73,21 @@ impl ImageFile {
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
         // SAFETY: likewise.
-        let tripwires = unsafe { window.start.add(WORDS_BYTES).cast().as_ref() };
-        Ok(Self { file, words, tripwires, windows: Windows::default(), prefaulter: None, puncher: None })
+        let (latest_reading, tripwires) = unsafe {
+            (
+                window.start.add(WORDS_BYTES).cast().as_ref(),
+                window.start.add(WORDS_BYTES + LINE_BYTES).cast().as_ref(),
+            )
+        };
+        Ok(Self {
+            file,
+            words,
+            latest_reading,
+            tripwires,
+            windows: Windows::default(),
+            prefaulter: None,
+            puncher: None,
+        })
     }
 
     /// From now on stores only by system calls. So no stray pointer of this process can reach a page that it has not been given.
@@ -204,6 +220,10 @@ impl Image for ImageFile {
 
     fn word(&self, word: Word) -> &AtomicU32 {
         self.lasting_word(word)
+    }
+
+    fn latest_reading(&self) -> &AtomicU64 {
+        self.latest_reading
     }
 
     fn wake(&self, word: Word) {

@@ -24,6 +24,7 @@ use crate::{Epoch, Machine, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Image, PageMap};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
 use tracing::{debug, info, trace, warn};
 
 /// Everything that a node does for locks, pages and barriers.
@@ -91,6 +92,8 @@ impl Engine {
             self.refuse(from, Inconsistency::Malformed, &message);
         } else if let Message::Time(time) = message {
             self.cx.time = self.cx.time.max(time);
+        } else if let Message::Reading(reading) = message {
+            self.cx.image.latest_reading().fetch_max(reading, SeqCst);
         } else if !self.halted {
             self.cx.hops.handle_message(from, &message);
             self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
@@ -222,6 +225,11 @@ impl Engine {
     /// The Lamport time, which must go ahead of those messages as a [`Message::Time`].
     pub(super) fn time(&self) -> lockclock_memory::Stamp {
         self.cx.time
+    }
+
+    /// The same for a [`Message::Reading`].
+    pub(super) fn latest_reading(&self) -> u64 {
+        self.cx.image.latest_reading().load(SeqCst)
     }
 
     /// The next thing for the driver to do.
@@ -383,7 +391,11 @@ impl Engine {
         }
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            Message::Entered(_) | Message::Time(_) | Message::Depth(_) | Message::Disk(_) => {}
+            Message::Entered(_)
+            | Message::Time(_)
+            | Message::Reading(_)
+            | Message::Depth(_)
+            | Message::Disk(_) => {}
             Message::Reported { facts, tombstones } => {
                 cx.learn_tombstones(tombstones);
                 home.handle_report(from, facts, cx)
