@@ -48,11 +48,13 @@ impl From<Shifted> for PageSet {
 
 impl Address {
     /// The page that holds this byte.
+    #[inline]
     pub fn page(self) -> Page {
         Page(self.0 / PAGE_SIZE as u64)
     }
 
     /// This byte's place in its page.
+    #[inline]
     pub fn offset(self) -> usize {
         self.0 as usize % PAGE_SIZE
     }

@@ -284,8 +284,11 @@ impl PageLog {
                         runs::apply_to(word, Operation::FloatAdd, operand.into());
                     }
                 }
-                (Sums::Never, ..) if count <= self.room && kind.operand_words() == 1 => {
-                    self.runs.extend(operands.by_ref().map(|operand| operand as u32));
+                (Sums::Never, ..) if kind.operand_words() == 1 => {
+                    let (count, end) = (count.min(self.room), self.runs.len());
+                    self.runs.resize(end + count as usize, 0);
+                    self.runs[end..].iter_mut().zip(&mut operands).for_each(|(to, it)| *to = it as u32);
+                    update.address.0 += u64::from(count) * kind.bytes() as u64;
                     self.runs[self.head] += count * ONE_MORE;
                     (self.sequel, self.room) = (self.sequel + count * kind.bytes() as u32, self.room - count);
                     grown += count as usize * size_of::<u32>();
