@@ -103,13 +103,49 @@ fn an_image_is_stacked_in_slices_and_in_shadows() {
     are_right("-O3 -ffast-math", &MODES[..1], &["image"]);
 }
 
+/// Gives how many sections the job has had under locks.
+#[track_caller]
+fn sections_of_story(sandbox: &Sandbox, program: &Path, story: &str) -> u64 {
+    assert_eq!(
+        output(sandbox, Some("--run-ahead --report report.json"), program, story),
+        "right\n",
+        "{story}"
+    );
+    let report: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
+    report["sections"].as_u64().unwrap()
+}
+
+/// Under its lock each would be 72 sections.
+#[test]
+fn images_are_added_under_critical_without_the_lock() {
+    for flags in ["-O2", "-O3 -march=native"] {
+        let sandbox = Sandbox::new();
+        let program = compile(&sandbox, "posted_readers.c", flags);
+        for story in ["images", "rows_and_a_misfit"] {
+            let sections = sections_of_story(&sandbox, &program, story);
+            assert!(sections < 50, "{story} with {flags} had {sections}");
+        }
+    }
+}
+
+#[test]
+fn a_section_that_loads_what_another_changes_gives_a_native_answer() {
+    let stories = ["crossed", "tangled", "endless", "counted", "swapped", "nested", "private_target"];
+    for (flags, mode) in ["-O2", "-O3 -march=native"].into_iter().zip(MODES) {
+        let sandbox = Sandbox::new();
+        let program = compile(&sandbox, "posted_readers.c", flags);
+        for story in stories {
+            assert_eq!(output(&sandbox, Some(mode), &program, story), "right\n", "{story} with {flags}");
+        }
+    }
+}
+
 /// Each of its 16 million atomics would otherwise be made under a lock, 256 to a section. It reads MXCSR, but only to flush denormals.
 #[test]
 fn a_stack_by_atomics_takes_few_sections() {
     let sandbox = Sandbox::new();
     let program = compile(&sandbox, "posted_stories.c", "-DFLUSHES");
-    assert_eq!(output(&sandbox, Some("--run-ahead --report report.json"), &program, "image"), "right\n");
-    let report: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
-    assert!(report["sections"].as_u64().unwrap() < 1000, "{report}");
+    let sections = sections_of_story(&sandbox, &program, "image");
+    assert!(sections < 1000, "{sections}");
 }

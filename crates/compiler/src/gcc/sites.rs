@@ -6,10 +6,13 @@
 use super::access::{Access, Operation};
 use super::parts::Parts;
 use super::posting::{Copy, Line, Operand, Post, Source};
-use super::thunks::{self, ADDRESS, BEGIN_SECTION, OPERAND, POST, POST_QUICKLY, SECOND_FACTOR};
+use super::thunks::{
+    self, ADDRESS, BEGIN_SECTION, JUDGE, NOTE_LOAD, OPERAND, POST, POST_QUICKLY, READS, SECOND_FACTOR,
+};
 use crate::link::RUNTIME_SYMBOL;
 use crate::orders::{ACQUIRE, VOLATILE_RELEASE};
 use lockclock_memory::Posting;
+use std::collections::BTreeSet;
 
 /// Where `%rcx` is kept while it is borrowed, above what the thunks use.
 const SPARE: isize = OPERAND + 8;
@@ -148,7 +151,7 @@ impl Sites {
             String::new()
         } else {
             let posting = if self.has_copies {
-                format!(", {POST}, {POST_QUICKLY}, {BEGIN_SECTION}")
+                format!(", {POST}, {POST_QUICKLY}, {BEGIN_SECTION}, {NOTE_LOAD}, {JUDGE}")
             } else {
                 String::new()
             };
@@ -207,6 +210,20 @@ impl Sites {
     }
 }
 
+/// Code that keeps at `%rax` all that a section's first call needs or leaves alone, and code that puts it back.
+fn keeping(spills: &[(String, usize)]) -> [String; 2] {
+    let registers = ["%rdi", "%rbx", "%rbp", "%r12", "%r13", "%r14", "%r15"].map(|it| (it, 8));
+    let words = registers.into_iter().chain(spills.iter().map(|(slot, bytes)| (&**slot, *bytes)));
+    let moves = words.zip((0..).step_by(8)).map(|((word, bytes), place)| {
+        let through = ["%cl", "%cx", "%ecx", "%rcx"][bytes.ilog2() as usize];
+        let copy = |from: &str, to: &str| format!("\tmov {from}, {through}; mov {through}, {to}\n");
+        let room = format!("{place}(%rax)");
+        (copy(word, &room), copy(&room, word))
+    });
+    let (keep, put_back): (String, String) = moves.unzip();
+    [keep, put_back]
+}
+
 /// The label of a part of the listing to which a copy may jump back.
 pub fn return_label(part: usize) -> String {
     format!(".Llockclock.part{part}")
@@ -222,14 +239,28 @@ impl Sites {
         let original = self.label();
         let mut code = self.unless_zero(&format!("\tmovq {POST}@GOTPCREL(%rip), %rcx\n"), &original);
         if let Some(section) = copy.section {
-            let question = self.call_with(&thunks::begin_section(section as u32)) + "\tmovq (%rsp), %rcx\n";
+            let kind = section as u32 | if copy.spills.is_some() { READS } else { 0 };
+            // The call that this stands for would spoil `%rax`.
+            let question =
+                self.call_with(&thunks::begin_section(kind)) + "\tmovq (%rsp), %rcx; movq %rcx, %rax\n";
             code += &self.unless_zero(&question, &original);
         }
+        let [keep, put_back] = copy.spills.as_deref().map(keeping).unwrap_or_default();
+        let (again, mut loads, mut exits) = (format!("{original}.again"), 0.., BTreeSet::new());
+        code += &keep;
         let is_copied = |part| copy.lines.iter().any(|line| matches!(*line, Line::Label(its) if its == part));
         for line in &copy.lines {
             code += &match *line {
                 Line::Instruction(ref instruction) => format!("{instruction}\n"),
                 Line::Post(ref post) => self.post(post, is_associative, copy.section.is_some()),
+                Line::Load(ref memory, bytes) => {
+                    let (site, on) = (bytes << 8 | loads.next().expect("it has no end"), self.label());
+                    let note = format!(
+                        "\t{}; movq %rcx, {ADDRESS}(%rsp); movl ${site}, %ecx; call *{NOTE_LOAD}@GOTPCREL(%rip)\n",
+                        point_at(memory)
+                    );
+                    self.unless_zero(&note, &on) + &self.judge(false, &on, &again) + &format!("{on}:\n")
+                }
                 Line::Unwinding(ref directive) if self.unwinds => {
                     self.follow(directive.trim());
                     format!("{directive}\n")
@@ -237,10 +268,25 @@ impl Sites {
                 Line::Unwinding(_) => String::new(),
                 Line::Label(part) => format!("{original}.{part}:\n"),
                 Line::Jump(ref jump, part) if is_copied(part) => format!("\t{jump} {original}.{part}\n"),
+                Line::Jump(ref jump, part) if copy.spills.is_some() => {
+                    exits.insert(part);
+                    format!("\t{jump} {original}.{part}\n")
+                }
                 Line::Jump(ref jump, part) => format!("\t{jump} {}\n", return_label(part)),
             };
         }
+        for part in exits {
+            code += &format!("{original}.{part}:\n{}", self.judge(true, &return_label(part), &again));
+        }
+        code.extend(copy.spills.is_some().then(|| format!("{again}:\n{put_back}")));
         Some(format!("{code}{original}:\n"))
+    }
+
+    /// Goes `on` if the runtime lets a reading section. Otherwise it jumps to `again`, with the room of what was [kept](keeping) in `%rax`.
+    fn judge(&mut self, is_over: bool, on: &str, again: &str) -> String {
+        let (call, sound) = (self.call_with(&thunks::judge(is_over)), self.label());
+        let question = format!("{call}\tmovq (%rsp), %rcx; jrcxz {sound}; movq %rcx, %rax\n{sound}:\n");
+        self.unless_zero(&question, on) + &format!("\tjmp {again}\n")
     }
 
     /// Runs `steps` below the red zone, and jumps to a label if they leave zero in `%rcx`. The flags are kept.

@@ -15,6 +15,11 @@ pub const POST: &str = "__lockclock_post";
 /// It takes most of them, and is called without the thunk.
 pub const POST_QUICKLY: &str = "__lockclock_post_quickly";
 pub const BEGIN_SECTION: &str = "__lockclock_post_section";
+/// For a section that loads shared memory. The first is told of each load, and is called without the thunk.
+pub const NOTE_LOAD: &str = "__lockclock_post_load";
+pub const JUDGE: &str = "__lockclock_post_judge";
+/// What the kind of such a section has besides.
+pub const READS: u32 = 4;
 /// Where the buffer lies, from the `%rbp` of `thunk.s`.
 const BUFFER: isize = 16;
 
@@ -112,5 +117,13 @@ pub fn post(posting: u32) -> String {
 pub fn begin_section(kind: u32) -> String {
     format!(
         "\tmovl ${kind}, %esi; movq {BEGIN_SECTION}@GOTPCREL(%rip), %rax; call *%rax; movq %rax, {BUFFER}(%rbp)\n"
+    )
+}
+
+/// That which asks whether a section may go on, or end if it `is_over`. It leaves 0 in the buffer if so.
+pub fn judge(is_over: bool) -> String {
+    let is_over = u32::from(is_over);
+    format!(
+        "\tmovl ${is_over}, %edi; movq {JUDGE}@GOTPCREL(%rip), %rax; call *%rax; movq %rax, {BUFFER}(%rbp)\n"
     )
 }

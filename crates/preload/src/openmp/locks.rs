@@ -7,7 +7,7 @@
 use super::exports::{call_site, exports, nothing};
 use super::{ranks, with_task};
 use crate::atomics::posted;
-use crate::base::context::{Flag, Solo};
+use crate::base::context::{Flag, MAIN, Solo};
 use crate::base::patience::Patience;
 use crate::base::single_thread;
 use crate::base::stop;
@@ -23,6 +23,7 @@ use lockclock_protocol::call::Call;
 static UNNAMED: [u64; 2] = [0; 2];
 /// Whether the section that `main` is about to begin by itself is additive. It can start no thread, and so need not stop the posting of others.
 static IS_ADDITIVE: Flag = Flag::new();
+const READS: c_uint = 4;
 static HELD: Solo<Vec<Held>> = Solo::new();
 
 struct Held {
@@ -118,7 +119,7 @@ pub extern "C" fn begin_section(lock: *const c_void) {
 
 pub extern "C" fn end_section(lock: *const c_void) {
     if posted::sections::is_open() {
-        posted::sections::end(named(lock), lockclock_sys::stack::pointer())
+        posted::sections::end(named(lock), lock == unnamed(1), lockclock_sys::stack::pointer())
     } else {
         unset(lock)
     }
@@ -129,14 +130,21 @@ fn unnamed(index: usize) -> *const c_void {
 }
 
 /// Marked code asks this before an additive section. If it gives 0, the section is begun as any other. `kind` is that of a `critical`,
-/// of a merge, or else says that it has a name.
+/// of a merge, or else says that it has a name. It has [`READS`] too if the section loads shared memory.
 #[unsafe(no_mangle)]
 extern "C" fn __lockclock_post_section(name: *const c_void, kind: c_uint) -> usize {
+    let (reads, kind) = (kind & READS != 0, kind & !READS);
     let lock = if (kind as usize) < UNNAMED.len() { unnamed(kind as usize) } else { name };
     if single_thread::is_single() {
         IS_ADDITIVE.set(true);
     }
-    posted::sections::begin(named(lock)).into()
+    if !reads {
+        return posted::sections::begin(named(lock)).into();
+    }
+    let (team, depth) = with_task(|task| (task.team, task.lineage.active_level));
+    let is_outermost = !team.is_alone() && team.leader == MAIN && depth == 1;
+    let phase = is_outermost.then(|| (team.instance, team.history(|history| history.meetings)));
+    phase.and_then(|phase| posted::sections::begin_reading(named(lock), phase)).unwrap_or(0)
 }
 
 extern "C" fn begin_critical() {

@@ -2,6 +2,7 @@
 //!
 //! Each page has its updates in their order. Once a page has had many, all of which may be regrouped, they are summed in a *shadow*.
 
+use super::Extent;
 use super::runs::{self, Kind, LONGEST_RUN, ONE_MORE, Update};
 use crate::{Limits, LockId};
 use lockclock_memory::{Address, Operation, PAGE_SIZE, Page, PageBytes, PageMap};
@@ -93,6 +94,26 @@ impl Log {
         self.batches.iter().flat_map(|batch| &batch.pages).map(|log| log.page).collect()
     }
 
+    /// About how much memory its updates take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The bytes that it updates.
+    pub fn targets(&self) -> Extent {
+        let ranges_of = |log: &'_ PageLog| {
+            let shadow = matches!(log.sums, Sums::Shadow(..)).then_some(0..PAGE_SIZE);
+            let (start, parts) = (log.page.start().0, runs::each(&log.runs).map(|run| run.1).chain(shadow));
+            Vec::from_iter(parts.map(|part| start + part.start as u64..start + part.end as u64))
+        };
+        self.batches.iter().flat_map(|batch| &batch.pages).flat_map(ranges_of).collect()
+    }
+
+    /// Whether it has no section of another name.
+    pub fn has_only(&self, name: LockId) -> bool {
+        self.batches.iter().all(|batch| batch.name.is_none_or(|its| its == name))
+    }
+
     /// Whether it has some for any of these.
     pub fn has_any(&self, pages: &Range<Page>) -> bool {
         self.batches.iter().any(|batch| match pages.end.0 - pages.start.0 {
@@ -148,6 +169,16 @@ impl Log {
     pub fn add_section(&mut self, name: LockId, section: &mut Self) {
         for record in section.records() {
             self.add_runs(Some(name), record.page, record.runs);
+        }
+        section.clear();
+    }
+
+    /// The same for a [reading section](super::Arbiter). Nobody takes its lock until that has been applied, so all before it needs none.
+    pub fn add_reading_section(&mut self, name: LockId, section: &mut Self) {
+        assert!(self.has_only(name), "the holder of another lock may be waiting for it");
+        self.batches.iter_mut().for_each(|batch| batch.name = None);
+        for record in section.records() {
+            self.add_runs(None, record.page, record.runs);
         }
         section.clear();
     }

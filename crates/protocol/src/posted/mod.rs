@@ -17,11 +17,12 @@
 //!    the log on top, and a store has the log settled first.
 //! 5. *It takes effect in a bounded time.* A thread that computes settles when its timer says so. One that waits at a barrier takes
 //!    its arrival back to do that, since a member that polls for the update would never come there.
-//! 6. *A section keeps its exclusion.* See [`Names`].
+//! 6. *A section keeps its exclusion.* See [`Names`], and [`Arbiter`] for one that loads shared memory.
 //!
 //! A checkpoint has the log as it has any private memory, and all else here lies in shared memory. So going back needs no rule.
 #![expect(async_fn_in_trait, reason = "a thread's futures never leave it")]
 
+mod arbiter;
 mod log;
 mod names;
 mod parcels;
@@ -29,6 +30,7 @@ mod runs;
 mod settling;
 mod team;
 
+pub use arbiter::{Arbiter, Backlog, COUNTERS, Extent, Footprint, Phase};
 pub use log::Log;
 pub use names::Names;
 pub use runs::{Kind, Rounding, Update, replay};

@@ -218,7 +218,7 @@ async fn collect(
         apply(&records, thread).await;
     } else {
         // Each member's batches keep their order, and those that need no other lock come first.
-        records.sort_by_key(|record| (record.batch, record.name));
+        records.sort_by_key(|record| (record.name.is_some(), record.batch, record.name));
         records.iter().for_each(|record| log.add_runs(record.name, record.page, record.runs));
         settle(log, commons, thread).await;
     }

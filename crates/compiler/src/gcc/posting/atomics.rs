@@ -20,7 +20,7 @@ pub fn copy(code: &Code, at: usize) -> Option<Copy> {
     let (mut lines, sequel) =
         if code.text(at)?.starts_with("\tlock ") { locked(code, at) } else { swapped(code, at) }?;
     lines.push(Line::Jump("jmp".into(), sequel));
-    Some(Copy { section: None, lines })
+    Some(Copy { section: None, lines, spills: None })
 }
 
 /// The operands of a relaxed atomic's `unspec`, which end with its order.

@@ -3,6 +3,7 @@
 use super::rtl::{Effects, Expression, Register};
 use crate::gcc::dumps;
 use crate::gcc::escapes::Escapes;
+use crate::gcc::parts::Parts;
 use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 
@@ -91,6 +92,12 @@ impl<'a> Code<'a> {
         let mut lines = self.parts[at].lines().filter(|line| !line.starts_with('#'));
         let (Some(line), None) = (lines.next(), lines.next()) else { return None };
         line.split("\t#").next()
+    }
+
+    /// Its one operand in memory, if `lea` can give that one's address.
+    pub fn memory_operand(&self, at: usize) -> Option<&'a str> {
+        let Parts { mnemonic, memory, .. } = Parts::of(self.text(at)?)?;
+        (!mnemonic.starts_with("movabs") && !regex!(r"%[xyz]mm|:|@|\*").is_match(memory)).then_some(memory)
     }
 
     /// The first code at or after a part, unless its function ends first.

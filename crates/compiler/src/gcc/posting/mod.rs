@@ -21,6 +21,8 @@ pub struct Copy {
     /// If it is a section's, which the runtime must first agree to.
     pub section: Option<Section>,
     pub lines: Vec<Line>,
+    /// If it loads shared memory, the runtime may have it run again. These are the words of the frame that it changes, with their sizes.
+    pub spills: Option<Vec<(String, usize)>>,
 }
 
 /// A section's lock, by the number that the runtime knows it by.
@@ -36,6 +38,8 @@ pub enum Section {
 pub enum Line {
     Instruction(String),
     Post(Post),
+    /// Tells the runtime that so many bytes are about to be loaded from this operand.
+    Load(String, usize),
     /// A directive that describes the frame.
     Unwinding(String),
     /// The copy of this part of the listing begins here.

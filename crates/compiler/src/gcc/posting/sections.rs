@@ -4,6 +4,9 @@
 //! its own frame and its region's fixed variables. A merge may also load what leads it to its arrays, and its operands: those are the
 //! thread's private copies.
 //!
+//! Any other `critical` that only updates is a *reading* one. Its copy tells the runtime of each further load, and may be refused at its
+//! end. So it must be able to begin again: it may not move the stack, or store to its frame but for the compiler's own spills.
+//!
 //! gfortran merges an allocatable array as it assigns to one. So it would allocate the array if need be, and reckons the address that
 //! it stores to apart from the one that it loads. OpenMP has the array allocated, so that branch is left to the original code.
 
@@ -14,8 +17,14 @@ use super::{Copy, Line, Section};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_INSTRUCTIONS: usize = 2000;
+/// The runtime has room for the notes of so many loads, and for so many words of spills.
+const MOST_LOADS: usize = 256;
+const MOST_SPILLS: usize = 100;
 /// From a load to the branch that tests it.
 const LONGEST_TEST: usize = 60;
+
+/// A section's instructions, each with those that may follow it.
+type Successors = BTreeMap<usize, Vec<usize>>;
 
 /// The copy for the section that this part begins, if it does.
 pub fn copy(code: &Code, call: usize) -> Option<Copy> {
@@ -29,9 +38,21 @@ pub fn copy(code: &Code, call: usize) -> Option<Copy> {
     };
     let first = code.next(call)?;
     let successors = explore(code, first, &format!("{name}_end"), section)?;
-    let copied = before_stores(code, &successors)?;
+    let prove = |reads| prove(code, (first, &successors), section, reads);
+    prove(false).or_else(|| (section != Section::Merge).then(|| prove(true))?)
+}
+
+/// The copy for a section with this first instruction, as a reading one if it `reads`.
+fn prove(
+    code: &Code,
+    (first, successors): (usize, &Successors),
+    section: Section,
+    reads: bool,
+) -> Option<Copy> {
     let has_allocatable = successors.keys().any(|&at| if_unallocated(code, at, section).is_some());
-    let prover = Prover { code, section, has_allocatable };
+    let prover = Prover { code, section, has_allocatable, reads };
+    let copied = prover.needs_copy(successors)?;
+    let spills = if reads { Some(prover.spills(&copied)?) } else { None };
     for &at in successors.keys().filter(|at| !copied.contains(at)) {
         let effects = code.effects(at).filter(|it| !it.is_strange)?;
         effects.loads().all(|load| is_no_load(load) || prover.may_load(load, at)).then_some(())?;
@@ -58,7 +79,9 @@ pub fn copy(code: &Code, call: usize) -> Option<Copy> {
         lines.extend(prover.block(&block, following)?);
         lines.push(Line::Unwinding("\t.cfi_restore_state".into()));
     }
-    lines.iter().any(|line| matches!(line, Line::Post(_))).then_some(Copy { section: Some(section), lines })
+    let loads = lines.iter().filter(|line| matches!(line, Line::Load(..))).count();
+    let has_update = lines.iter().any(|line| matches!(line, Line::Post(_)));
+    (has_update && loads <= MOST_LOADS).then_some(Copy { section: Some(section), lines, spills })
 }
 
 fn callee<'a>(code: &Code<'a>, at: usize) -> Option<&'a str> {
@@ -71,8 +94,8 @@ fn is_no_load(memory: &Expression) -> bool {
     memory.operands[0].integer() == Some(0)
 }
 
-/// The section's instructions, each with those that may follow it. `None` if it can be left otherwise than by a call of `end`.
-fn explore(code: &Code, first: usize, end: &str, section: Section) -> Option<BTreeMap<usize, Vec<usize>>> {
+/// `None` if the section can be left otherwise than by a call of `end`.
+fn explore(code: &Code, first: usize, end: &str, section: Section) -> Option<Successors> {
     let (mut successors, mut ahead) = (BTreeMap::new(), vec![first]);
     while let Some(at) = ahead.pop() {
         if successors.contains_key(&at) || callee(code, at) == Some(end) {
@@ -111,32 +134,53 @@ fn if_unallocated(code: &Code, branch: usize, section: Section) -> Option<usize>
     }
 }
 
-/// Those of them that are, or may be followed by, a store to what may be shared. The rest needs no copy.
-fn before_stores(code: &Code, successors: &BTreeMap<usize, Vec<usize>>) -> Option<BTreeSet<usize>> {
-    let mut found = BTreeSet::new();
-    for &at in successors.keys() {
-        found.extend(code.effects(at)?.stores.iter().any(|it| !code.is_private(it.0, at)).then_some(at));
-    }
-    loop {
-        let count = found.len();
-        for (&at, following) in successors.iter().rev() {
-            if following.iter().any(|next| found.contains(next)) {
-                found.insert(at);
-            }
-        }
-        if found.len() == count {
-            return Some(found);
-        }
-    }
-}
-
 struct Prover<'e, 'a> {
     code: &'e Code<'a>,
     section: Section,
     has_allocatable: bool,
+    reads: bool,
 }
 
 impl<'e, 'a> Prover<'e, 'a> {
+    /// The instructions that are, or may be followed by, a store to what may be shared or a load that must be noted.
+    fn needs_copy(&self, successors: &Successors) -> Option<BTreeSet<usize>> {
+        let mut found = BTreeSet::new();
+        for &at in successors.keys() {
+            let effects = self.code.effects(at)?;
+            let is_noted = self.reads && effects.loads().any(|it| !is_no_load(it) && !self.may_load(it, at));
+            found.extend(
+                (is_noted || effects.stores.iter().any(|it| !self.code.is_private(it.0, at))).then_some(at),
+            );
+        }
+        loop {
+            let count = found.len();
+            for (&at, following) in successors.iter().rev() {
+                if following.iter().any(|next| found.contains(next)) {
+                    found.insert(at);
+                }
+            }
+            if found.len() == count {
+                return Some(found);
+            }
+        }
+    }
+
+    /// The words of the frame that these instructions store to, if that is all that must be put back to run them again.
+    fn spills(&self, copied: &BTreeSet<usize>) -> Option<Vec<(String, usize)>> {
+        let mut words = BTreeSet::new();
+        for &at in copied {
+            let effects = self.code.effects(at).filter(|it| !it.moves_stack())?;
+            for &(store, _) in effects.stores.iter().filter(|it| self.code.is_private(it.0, at)) {
+                let slot = regex!(r"^(-?\d*)(\(%r[sb]p\))$").captures(self.code.memory_operand(at)?)?;
+                let (start, bytes) = (slot[1].parse().unwrap_or(0), store.bytes());
+                (store.name() == Some("%sfp") && bytes.is_power_of_two()).then_some(())?;
+                let word = |offset: isize| (format!("{}{}", start + offset, &slot[2]), bytes.min(8));
+                words.extend((0..bytes as isize).step_by(8).map(word));
+            }
+        }
+        (words.len() <= MOST_SPILLS).then(|| words.into_iter().collect())
+    }
+
     /// Whether no section can change a `mem`.
     fn may_load(&self, memory: &Expression, at: usize) -> bool {
         let is_descriptors =
@@ -154,7 +198,7 @@ impl<'e, 'a> Prover<'e, 'a> {
         let is_jump = !matches!(code.flow(last), Flow::On);
         let mut path = Path::new(code, block[..block.len() - usize::from(is_jump)].to_vec())?;
         path.admits_rivals = self.has_allocatable;
-        let mut updates = Vec::new();
+        let (mut updates, mut noted) = (Vec::new(), Vec::new());
         for (place, effects) in path.effects.iter().enumerate() {
             for &(store, value) in effects.stores.iter().filter(|it| !code.is_private(it.0, last)) {
                 let [store, value] = [store, value].map(|expression| Value::new(place, expression));
@@ -163,9 +207,17 @@ impl<'e, 'a> Prover<'e, 'a> {
         }
         for (place, effects) in path.effects.iter().enumerate() {
             for expression in effects.loads().filter(|load| !is_no_load(load)) {
-                self.admits(Value::new(place, expression), &path, &updates).then_some(())?;
+                let load = Value::new(place, expression);
+                self.admits(load, &path, &updates).then_some(())?;
+                let is_old = updates.iter().flat_map(Update::loads).any(|its| its.is_same(load));
+                if self.reads && !is_old && !self.may_load(expression, path.parts[place]) {
+                    noted.push(
+                        Some(load).filter(|it| it.bytes > 0 && !expression.attributes().contains(" AS"))?,
+                    );
+                }
             }
         }
+        path.noted = noted;
         for update in &updates {
             let is_between =
                 |other: &&Update| (update.load.place..update.store.place).contains(&other.store.place);
@@ -191,7 +243,8 @@ impl<'e, 'a> Prover<'e, 'a> {
             let origin = path.origin(update.operands[0]);
             update.operands.len() == 1 && origin.is_some_and(|origin| origin.is_same(load))
         };
-        let is_allowed = self.may_load(load.expression, path.parts[load.place])
+        let is_allowed = self.reads
+            || self.may_load(load.expression, path.parts[load.place])
             || self.section == Section::Merge && updates.iter().any(is_operand);
         let may_be_target = |update: &Update<'e, 'a>| overlap(path, update.store, load) == Some(true);
         updates.iter().flat_map(Update::loads).any(|its| its.is_same(load))

@@ -137,12 +137,20 @@ pub struct Path<'e, 'a> {
     pub effects: Vec<Effects<'e, 'a>>,
     /// Whether updates may have [rivals](Update::rival).
     pub admits_rivals: bool,
+    /// The loads that its copy must tell the runtime of.
+    pub noted: Vec<Value<'e, 'a>>,
 }
 
 impl<'e, 'a> Path<'e, 'a> {
     pub fn new(code: &'e Code<'a>, parts: Vec<usize>) -> Option<Self> {
         let effects = parts.iter().map(|&at| code.effects(at).filter(|it| !it.is_strange));
-        Some(Self { code, effects: effects.collect::<Option<_>>()?, parts, admits_rivals: false })
+        Some(Self {
+            code,
+            effects: effects.collect::<Option<_>>()?,
+            parts,
+            admits_rivals: false,
+            noted: Vec::new(),
+        })
     }
 
     /// The last place before a value's at which its register is written.
@@ -367,6 +375,9 @@ impl<'e, 'a> Path<'e, 'a> {
                     .filter(|_| place > first)
                     .map(|it| Line::Unwinding(it.into())),
             );
+            for load in self.noted.iter().filter(|load| load.place == place) {
+                lines.push(Line::Load(self.code.memory_operand(self.parts[place])?.into(), load.bytes));
+            }
             for update in updates.iter().filter(|update| update.operands[0].place == place) {
                 lines.push(Line::Post(self.post(update, &tainted)?));
             }

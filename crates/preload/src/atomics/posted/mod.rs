@@ -5,9 +5,10 @@
 mod notices;
 mod own_thread;
 mod pen;
+mod reading;
 pub mod sections;
 
-pub use notices::{before_first_section, begin_first_section, commons};
+pub use notices::{begin_first_section, commons};
 pub use own_thread::{OwnThread, rounding, run};
 pub use pen::__lockclock_post_quickly;
 
@@ -18,9 +19,9 @@ use crate::{heap, synchronisation};
 use lockclock::runtime::{self, Deadline, withheld};
 use lockclock_marking::note;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
-use lockclock_protocol::Limits;
 use lockclock_protocol::call::{Access, Call};
 use lockclock_protocol::posted::{self, Log, Update};
+use lockclock_protocol::{Limits, LockId};
 use lockclock_sys::clock;
 use std::ffi::CStr;
 use std::time::Duration;
@@ -154,7 +155,21 @@ pub fn note_libraries() {
             && TESTS.iter().any(|name| file.imports(name))
             || has_note()
     };
-    TESTS_EXCEPTIONS.set(runtime::privately(|| image::objects().iter().enumerate().any(is_such)));
+    runtime::privately(|| {
+        let files = image::objects();
+        TESTS_EXCEPTIONS.set(files.iter().enumerate().any(is_such));
+        reading::ARE_POSSIBLE.set(files.iter().any(|file| file.imports(c"__lockclock_post_load")));
+    });
+}
+
+/// For a thread that is about to publish, and to take a lock whose sections others might post. Tells whether that is its first time.
+pub fn before_first_section(name: LockId) -> bool {
+    let is_first = notices::is_first_section(name);
+    if is_first {
+        reading::close(name);
+        run(commons().names.before_first_section(name, &mut OwnThread));
+    }
+    is_first
 }
 
 /// Whether a thread that has company may post now.

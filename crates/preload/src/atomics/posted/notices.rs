@@ -10,8 +10,10 @@ use crate::synchronisation;
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
-use lockclock_protocol::posted::{Commons, Names};
+use lockclock_protocol::call::Call;
+use lockclock_protocol::posted::{COUNTERS, Commons, Names, Thread};
 use std::collections::BTreeSet;
+use std::mem::offset_of;
 
 /// Further ones are not listed.
 const MOST_POLLED: usize = 128;
@@ -22,7 +24,12 @@ const SAMPLES_KEPT: usize = 4;
 struct Notices {
     names: [u8; Names::BYTES],
     polled: List<Address, MOST_POLLED>,
+    counters: Counters,
 }
+
+/// Their page is withheld from a thread that has updates for them, so it has nothing else.
+#[repr(C, align(4096))]
+struct Counters([u64; COUNTERS]);
 
 // SAFETY: zeroes are no marks, and an empty list.
 static NOTICES: Record<Notices> = unsafe { Record::at(Place::Posted) };
@@ -41,13 +48,14 @@ pub fn commons() -> Commons {
     Commons { lock: runs::lock(), names: Names(Address(NOTICES.pointer().addr() as u64)) }
 }
 
-/// For a thread that is about to publish, and to take a lock whose sections others might post. Tells whether that is its first time.
-pub fn before_first_section(name: LockId) -> bool {
-    let is_first = OWN.with(|own| own.taken.insert(name));
-    if is_first {
-        run(commons().names.before_first_section(name, &mut OwnThread));
-    }
-    is_first
+/// The word that counts a name's [reading sections](lockclock_protocol::posted::Arbiter).
+pub(super) fn counter(index: usize) -> Address {
+    Address((NOTICES.pointer().addr() + offset_of!(Notices, counters) + index * size_of::<u64>()) as u64)
+}
+
+/// Notes that the thread takes this lock in earnest, and tells whether that is its first time.
+pub(super) fn is_first_section(name: LockId) -> bool {
+    OWN.with(|own| own.taken.insert(name))
 }
 
 /// If so, this must follow once it has the lock.
@@ -90,12 +98,27 @@ pub(super) fn sample(word: usize) {
         own.samples[0] = word;
         is_again
     });
-    let word = Address(word as u64);
+    if is_again && runtime::inspect(|worker| worker.held().next().is_none()) {
+        list(Address(word as u64));
+    }
+}
+
+/// Lists a word as polled, and tells whether it has.
+fn list(word: Address) -> bool {
     let is_wanted = move |notices: &Notices| !notices.polled.is_full() && !notices.polled.contains(&word);
-    if is_again && NOTICES.glance_at(is_wanted) && runtime::inspect(|worker| worker.held().next().is_none()) {
+    let may = NOTICES.glance_at(is_wanted);
+    if may {
         off_shared_stack(move || {
             NOTICES.with(|notices| notices.polled.extend(is_wanted(notices).then_some(word)));
             synchronisation::publish();
         });
+    }
+    may
+}
+
+/// The same, and has all other threads see that at once.
+pub(super) fn demand(word: Address) {
+    if list(word) {
+        off_shared_stack(|| runtime::privately(|| run(OwnThread.call_unseen(vec![Call::Publish]))));
     }
 }

@@ -1,7 +1,8 @@
 //! Additive sections, which run without their locks. Their updates join the log together, at their ends.
 
 use super::{
-    State, make_ready, may_post, note_log, notices, own_thread, pen, rounding, settle, with_state, withhold,
+    State, make_ready, may_post, note_log, notices, own_thread, pen, reading, rounding, settle,
+    settle_in_order, with_state, withhold,
 };
 use crate::atomics::word::Word;
 use crate::atomics::{self, off_shared_stack, runs};
@@ -11,22 +12,52 @@ use crate::synchronisation;
 use lockclock::runtime::{self, withheld};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
-use lockclock_protocol::posted::Update;
+use lockclock_protocol::posted::{Log, Phase, Update};
 
 static IS_OPEN: Flag = Flag::new();
 
 /// Begins one, unless its lock must be taken.
 pub fn begin(name: LockId) -> bool {
+    begin_if(name, || true)
+}
+
+/// The same for one that [loads shared memory](reading), in this phase of `main`'s outermost team. Gives room for the compiled code's use.
+pub fn begin_reading(name: LockId, phase: Phase) -> Option<usize> {
+    let is_allowed = move || {
+        if !with_state(|state| state.log.has_only(name)) {
+            settle_in_order();
+        }
+        reading::begin(name, phase)
+    };
+    begin_if(name, is_allowed).then(reading::room)
+}
+
+fn begin_if(name: LockId, is_allowed: impl FnOnce() -> bool) -> bool {
     let may = atomics::has_company()
         && runs::have_one_lock()
         && rounding().is_some()
-        && off_shared_stack(move || may_post() && !notices::is_taken(name) && make_ready());
+        && off_shared_stack(move || may_post() && !notices::is_taken(name) && make_ready() && is_allowed());
     if may {
         // The pen is closed, and takes this section's updates from now on.
         with_state(|_| pen::forget_pages());
         IS_OPEN.set(true);
     }
     may
+}
+
+/// A reading section asks this now and then, and once it `is_over`. Unless it gives 0, the section has been dropped, and is to be run again
+/// from what was kept in that room.
+#[unsafe(no_mangle)]
+extern "C" fn __lockclock_post_judge(is_over: bool) -> usize {
+    let stack = lockclock_sys::stack::pointer();
+    off_shared_stack(move || {
+        if reading::judge(is_over) {
+            return 0;
+        }
+        close();
+        join(reading::end().expect("it has been judged"), Log::add_reading_section, stack);
+        reading::room()
+    })
 }
 
 /// Whether the caller is in one. A handler that has interrupted it is not.
@@ -62,12 +93,16 @@ pub fn post(first: &Update, operands: impl ExactSizeIterator<Item = u128> + Clon
 fn post_slowly(update: Update, is_aligned: bool) {
     let (word, bytes) = (update.address.0 as usize, update.kind.bytes());
     if !atomics::is_contested(word) {
-        // SAFETY: the program asks for this update.
-        unsafe { Word::new(word, bytes) }.update(|old| Some(update.apply(old as u64).into()));
+        if !reading::spoil() {
+            // SAFETY: the program asks for this update.
+            unsafe { Word::new(word, bytes) }.update(|old| Some(update.apply(old as u64).into()));
+        }
     } else if word % PAGE_SIZE + bytes > PAGE_SIZE {
-        stop(format_args!(
-            "updated a number at {word:#x}, which is not aligned as its type says; declare it packed"
-        ));
+        if !reading::spoil() {
+            stop(format_args!(
+                "updated a number at {word:#x}, which is not aligned as its type says; declare it packed"
+            ));
+        }
     } else if is_aligned {
         with_state(move |state| state.section.post(&update));
     } else {
@@ -75,34 +110,48 @@ fn post_slowly(update: Update, is_aligned: bool) {
     }
 }
 
-/// Ends it. `stack` is the program's stack pointer.
-pub fn end(name: LockId, stack: usize) {
+/// Ends it. `stack` is the program's stack pointer. No section that `is_merge` ever loads shared memory.
+pub fn end(name: LockId, is_merge: bool, stack: usize) {
     off_shared_stack(move || {
-        let pages = with_state(|state| {
-            pen::forget_pages();
-            IS_OPEN.set(false);
-            state.section.pages()
-        });
-        if pages.is_empty() {
-            return;
+        close();
+        if reading::end().is_some() {
+            return join(name, Log::add_reading_section, stack);
+        } else if !is_merge {
+            reading::claim_targets(name);
         }
-        // What the thread has printed must come first, and the log may be settled where no service can be called.
-        synchronisation::before_joining_run();
-        let polled = notices::polled_words();
-        // No interrupt may settle the log in between.
-        runtime::privately(|| {
-            let may_wait = pages.pages().all(|page| withhold(page, stack));
-            let is_polled = with_state(|State { log, section, .. }| {
-                for page in pages.pages() {
-                    withheld::amend(page, |bytes| own_thread::replay(&section.show(page), bytes));
-                }
-                log.add_section(name, section);
-                polled.iter().any(|&word| log.updates(word))
-            });
-            note_log();
-            if !may_wait || is_polled {
-                settle();
+        join(name, Log::add_section, stack);
+    });
+}
+
+fn close() {
+    with_state(|_| {
+        pen::forget_pages();
+        IS_OPEN.set(false);
+    });
+}
+
+/// Moves its updates to the log.
+fn join(name: LockId, add: fn(&mut Log, LockId, &mut Log), stack: usize) {
+    let pages = with_state(|state| state.section.pages());
+    if pages.is_empty() {
+        return;
+    }
+    // What the thread has printed must come first, and the log may be settled where no service can be called.
+    synchronisation::before_joining_run();
+    let polled = notices::polled_words();
+    // No interrupt may settle the log in between.
+    runtime::privately(|| {
+        let may_wait = pages.pages().all(|page| withhold(page, stack));
+        let is_polled = with_state(|State { log, section, .. }| {
+            for page in pages.pages() {
+                withheld::amend(page, |bytes| own_thread::replay(&section.show(page), bytes));
             }
+            add(log, name, section);
+            polled.iter().any(|&word| log.updates(word))
         });
+        note_log();
+        if !may_wait || is_polled {
+            settle();
+        }
     });
 }
