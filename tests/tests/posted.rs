@@ -119,7 +119,7 @@ fn sections_of_story(sandbox: &Sandbox, program: &Path, story: &str) -> u64 {
 /// Under its lock each would be 72 sections.
 #[test]
 fn images_are_added_under_critical_without_the_lock() {
-    for flags in ["-O2", "-O3 -march=native"] {
+    for flags in ["-O2", "-O3 -march=native", "-O3 -march=native -mprefer-vector-width=512"] {
         let sandbox = Sandbox::new();
         let program = compile(&sandbox, "posted_readers.c", flags);
         for story in ["images", "rows_and_a_misfit"] {

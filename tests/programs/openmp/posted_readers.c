@@ -65,6 +65,7 @@ static void rows_and_a_misfit(void) {
             add_rows(image, part, 2);
 #pragma omp barrier
             CHECK(misfit == 0.5 * round * TEAM && image[ME][round] == 2 * round * sum_at(round, TEAM));
+            for (int z = 0; z < DEPTH; z++) CHECK(image[ROWS - 1][z] == 2 * round * sum_at(z, TEAM));
 #pragma omp barrier
         }
     }

@@ -306,7 +306,7 @@ impl Sites {
             point_at(target)
         ));
         for (operand, place) in operands.iter().zip([0, SECOND_FACTOR]) {
-            steps += &self.put_operand(operand, place, has_avx);
+            steps += &self.put_operand(operand, place, has_avx, operation.is_fused());
         }
         let posting = Posting { operation, bytes, lanes, is_associative, is_in_section }.into();
         let slowly = self.call_with(&thunks::post(posting));
@@ -331,6 +331,7 @@ impl Sites {
         &Operand { ref source, offset, bytes }: &Operand,
         place: isize,
         has_avx: bool,
+        is_factor: bool,
     ) -> String {
         let from_memory = |memory: &str| {
             let [load, into] = match bytes {
@@ -348,6 +349,13 @@ impl Sites {
         };
         match source {
             Source::Register(name) => match name.strip_prefix("xmm") {
+                // Only its own part fits beside the other factor.
+                Some(number) if is_factor && offset > 0 => {
+                    let is_wide = offset >= 32 || number.parse().is_ok_and(|number: u8| number >= 16);
+                    let (extract, width) =
+                        if is_wide { ("vextractf32x4", "z") } else { ("vextractf128", "y") };
+                    format!("\t{extract} ${}, %{width}mm{number}, {place}(%rsp)\n", offset / 16)
+                }
                 Some(number) => {
                     let width = ["x", "y", "z", "z"][(offset + bytes - 1) / 16];
                     let whole = format!(

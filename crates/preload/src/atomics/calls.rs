@@ -139,7 +139,10 @@ unsafe extern "C" fn post(first: usize, operands: *const u8, posting: u32, site:
     let read =
         move |offset: usize| u128::from(unsafe { operands.add(offset).cast::<u64>().read_unaligned() });
     let operand = move |lane: usize| match operation.is_fused() {
-        true => read(0) & u128::from(u64::MAX >> (64 - 8 * bytes)) | read(SECOND_FACTOR) << (8 * bytes),
+        true => {
+            let mask = u128::from(u64::MAX >> (64 - 8 * bytes));
+            read(lane * bytes) & mask | (read(SECOND_FACTOR + lane * bytes) & mask) << (8 * bytes)
+        }
         false => read(lane * bytes),
     };
     let update = Update { address: Address(first as u64), kind, operand: operand(0), is_associative };

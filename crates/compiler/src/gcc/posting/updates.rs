@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 
 /// How far the making of an address is followed.
 const DEPTH: usize = 12;
+/// The room for each factor of a fused update. Longer vectors are posted in parts.
+const FACTOR_BYTES: usize = crate::gcc::thunks::SECOND_FACTOR as usize;
 
 /// A call of the runtime's for some words in a row.
 pub struct Post {
@@ -271,9 +273,9 @@ impl<'e, 'a> Path<'e, 'a> {
         // The low bytes of these depend on no higher ones.
         let may_be_wider = is_wide || operation as u8 <= Operation::Xor as u8;
         let fits = arithmetic.offset.is_multiple_of(element) && (element <= stored || may_be_wider);
-        let (is_scalar, bytes) = (operands.len() == 1 || element == stored, element.min(stored));
+        let (has_room, bytes) = (operands.len() == 1 || stored <= FACTOR_BYTES, element.min(stored));
         let bits: usize = regex!(r" A(\d+)[ \]]").captures(store.expression.attributes())?[1].parse().ok()?;
-        (fits && is_scalar && bits >= 8 * bytes).then_some(Update {
+        (fits && has_room && bits >= 8 * bytes).then_some(Update {
             load,
             store,
             rival,
@@ -429,8 +431,8 @@ impl<'e, 'a> Path<'e, 'a> {
                 None if value.expression.is("mem") => Source::Memory(in_assembly(*value)?),
                 _ => Source::Number(value.expression.integer()?),
             };
-            let is_in_lane =
-                value.offset == 0 || value.expression.mode.starts_with('V') && update.operands.len() == 1;
+            let is_extractable = update.operands.len() == 1 || value.offset.is_multiple_of(FACTOR_BYTES);
+            let is_in_lane = value.offset == 0 || value.expression.mode.starts_with('V') && is_extractable;
             is_in_lane.then_some(Operand { source, offset: value.offset, bytes: value.bytes })
         };
         let (target, operands) = match update.rival {

@@ -71,21 +71,22 @@ pub fn is_open() -> bool {
 pub fn post(first: &Update, operands: impl ExactSizeIterator<Item = u128> + Clone) {
     let (page, bytes) = (first.address.page(), first.kind.bytes());
     let is_aligned = first.address.0.is_multiple_of(bytes as u64);
-    let is_row = is_aligned
-        && first.address.offset() + operands.len() * bytes <= PAGE_SIZE
-        && !first.kind.operation().is_fused();
+    let is_row = is_aligned && first.address.offset() + operands.len() * bytes <= PAGE_SIZE;
+    let addresses = (first.address.0..).step_by(bytes).map(Address);
+    let updates =
+        addresses.zip(operands.clone()).map(|(address, operand)| Update { address, operand, ..*first });
     let post_freely = |state: &mut State| {
         let is_free = state.section.takes_freely(page);
-        if is_free {
+        if is_free && first.kind.operation().is_fused() {
+            updates.clone().for_each(|update| state.section.post(&update));
+        } else if is_free {
             state.section.post_row(first, operands.clone().map(|operand| operand as u64));
             state.open_pen(page, true);
         }
         is_free
     };
     if !is_row || !with_state(post_freely) {
-        for (address, operand) in (first.address.0..).step_by(bytes).map(Address).zip(operands) {
-            post_slowly(Update { address, operand, ..*first }, is_aligned);
-        }
+        updates.for_each(|update| post_slowly(update, is_aligned));
     }
 }
 
