@@ -1708,10 +1708,20 @@ fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
 
 #[test]
 fn a_team_goes_back_with_the_updates_that_it_had_posted() {
+    goes_back_with_posted_updates("posted_stories", "image_until_told");
+}
+
+#[test]
+fn a_team_goes_back_with_the_images_that_it_had_added_under_critical() {
+    goes_back_with_posted_updates("posted_readers", "images_until_told");
+}
+
+#[track_caller]
+fn goes_back_with_posted_updates(program: &str, story: &str) {
     let sandbox = Sandbox::new();
-    sandbox.compile_marked("tests/programs/openmp/posted_stories.c", &["-fopenmp"]);
+    sandbox.compile_marked(&format!("tests/programs/openmp/{program}.c"), &["-fopenmp"]);
     let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
-    let mut command = sandbox.lockclock(&format!("run {options} -- ./posted_stories image_until_told"));
+    let mut command = sandbox.lockclock(&format!("run {options} -- ./{program} {story}"));
     let job = Running::start(command.env("OMP_NUM_THREADS", "4").env("OMP_STACKSIZE", "16M"));
     job.eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
     let before = await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();

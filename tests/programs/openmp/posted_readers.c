@@ -91,18 +91,18 @@ static void tangled(void) {
     for (long i = 0; i < pixels; i++) CHECK(image[i + 1] == (expected[i + 1] += expected[i]));
 }
 
-APART static long count_up(long *count, const long *seen, long limit) {
+APART static long count_up(long *count, long *twice, const long *seen, long limit) {
     long steps = 0;
-    CRITICAL while (*seen < limit) *count += 1, steps++;
+    CRITICAL while (*seen < limit) *count += 1, *twice += 2, steps++;
     return steps;
 }
 
 /* Without its own updates it would never end. */
 static void endless(void) {
-    long steps = 0;
+    long steps = 0, twice = 0;
 #pragma omp parallel reduction(+ : steps)
-    steps += count_up(&done, &done, 100 * (ME + 1));
-    CHECK(done == 100 * TEAM && steps == done);
+    steps += count_up(&done, &twice, &done, 100 * (ME + 1));
+    CHECK(done == 100 * TEAM && steps == done && twice == 2 * done);
 }
 
 APART static void count(void) {
@@ -176,8 +176,24 @@ static void private_target(void) {
     CHECK(pair[0] == 1 + TEAM);
 }
 
+static void images_until_told(void) {
+    float *image = calloc(pixels, sizeof *image);
+    for (int round = 1, is_last = 0; !is_last; round++) {
+        is_last = access("enough", F_OK) == 0;
+#pragma omp parallel
+        {
+            float *part = filled(pixels, ME);
+            add(image, part);
+            free(part);
+        }
+        for (long i = 0; i < pixels; i++) CHECK(image[i] == round * sum_at(i, TEAM));
+        if (round == 1) fputs("it has begun\n", stderr);
+        usleep(10000);
+    }
+}
+
 int main(int words, char **arguments) {
 #define STORY(name) if (!strcmp(arguments[1], #name)) name(), puts("right")
     STORY(images); STORY(rows_and_a_misfit); STORY(crossed); STORY(tangled); STORY(endless); STORY(counted); STORY(swapped);
-    STORY(nested); STORY(private_target);
+    STORY(nested); STORY(private_target); STORY(images_until_told);
 }
