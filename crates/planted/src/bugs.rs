@@ -90,6 +90,14 @@ pub enum Bug {
     AnyWitnessWillDo,
     /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.
     WitnessedOverAGap,
+    /// Nor does a witness get those that another has been sent.
+    WitnessesTakenForOne,
+    /// A lock's home is the witness, though it shares no shard with the releaser.
+    AnyHomeIsAWitness,
+    /// It answers for a release whose predecessor has yet to come.
+    HomeWitnessesOverAGap,
+    /// A deposit waits for company, though a worker waits for it to be saved.
+    DepositNotHurried,
     /// A witness is told to drop releases that are not saved yet.
     WitnessDropsUnsaved,
     /// A witness does not submit what it keeps when an epoch begins.

@@ -17,6 +17,12 @@ const TRIPS_PER_RECALL: u32 = 20;
 const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_DELAY: Duration = Duration::from_millis(100);
 
+/// When messages that have found no company leave. It is one time for all links, so that the node is woken once.
+fn next_beat(now: Time) -> Time {
+    let beat = TICK.as_micros() as u64;
+    Time((now.0 / beat + 1) * beat)
+}
+
 pub struct Service {
     pub me: NodeId,
     pub epoch: Epoch,
@@ -86,11 +92,15 @@ impl Service {
         let (time, reading) = (self.engine.time(), self.engine.latest_reading());
         for (to, message) in self.engine.outbox().iter() {
             let is_notice = matches!(message, Message::PageUser(_, ToPageUser::WriteNotice { .. }));
-            let send = if is_notice { Links::send_notice } else { Links::send };
+            let can_wait = message.can_wait();
             let mut put = |message: &Message| {
                 self.buffer.clear();
                 postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
-                send(&mut self.links, *to, &self.buffer)
+                match (is_notice, can_wait) {
+                    (true, _) => self.links.send_notice(*to, &self.buffer),
+                    (_, true) => self.links.send_by(*to, &self.buffer, next_beat(now)),
+                    _ => self.links.send(*to, &self.buffer),
+                }
             };
             let (last_time, last_reading) = self.told.insert(*to, (time, reading)).unwrap_or_default();
             let mut ahead = if last_time < time { put(&Message::Time(time)) } else { 0 };

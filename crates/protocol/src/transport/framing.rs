@@ -31,8 +31,14 @@ impl Framer {
 
     /// Delivers the whole messages at the front of `stream`, and returns the rest.
     pub fn take_whole<'a>(&mut self, mut stream: &'a [u8], deliver: &mut impl FnMut(&[u8])) -> &'a [u8] {
+        let mut joined = Vec::new();
         while let Some((left_out, rest, after)) = split_message(stream) {
-            let joined = if left_out > 0 { [&self.head[..left_out], rest].concat() } else { Vec::new() };
+            if left_out > 0 {
+                joined.clear();
+                joined.reserve(HEAD_BYTES + rest.len().max(SHORT_BYTES - HEAD_BYTES));
+                joined.extend_from_slice(&self.head[..left_out]);
+                joined.extend_from_slice(rest);
+            }
             let message = if left_out > 0 { &joined } else { rest };
             self.remember(message);
             deliver(message);

@@ -171,6 +171,14 @@ impl Links {
         self.push(to, message)
     }
 
+    /// The same for a message that waits for a packet to ride on, but no longer than until `due`.
+    pub fn send_by(&mut self, to: NodeId, message: &[u8], due: Time) -> usize {
+        let slot = self.job.slot_of(to);
+        self.wake(slot);
+        let link = self.by_slot[slot.index()].as_mut().filter(|link| link.peer == to);
+        link.map_or(0, |link| link.sender.push_patiently(message, self.room, due))
+    }
+
     fn push(&mut self, to: NodeId, message: &[u8]) -> usize {
         let link = self.by_slot[self.job.slot_of(to).index()].as_mut().filter(|link| link.peer == to);
         link.map_or(0, |link| link.sender.push(message))
@@ -326,6 +334,9 @@ impl Links {
     fn next_packet(&mut self, to: Slot, now: Time) -> Option<Vec<u8>> {
         let link = self.by_slot[to.index()].as_mut()?;
         let ack_is_due = link.receiver.poll_timeout().is_some_and(|at| at <= now);
+        if ack_is_due || self.rtt.hurried {
+            link.sender.stop_waiting();
+        }
         let bare = || ack_is_due.then_some(Outgoing { flags: Flags::default(), segment: None });
         let Outgoing { flags, segment } = link.sender.poll(self.room, now, &mut self.rtt).or_else(bare)?;
         let (ack, owed) = link.receiver.take_ack();

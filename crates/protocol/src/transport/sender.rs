@@ -20,6 +20,8 @@ const RESEND_BURST: usize = 32;
 const BULK_TRIES: u32 = 10;
 /// Room for a message's length, and for a small message or two behind it.
 const SPARE_BYTES: usize = 64;
+/// The first is often only the sender's time, and a record follows.
+const LEAST_BYTES: usize = 512;
 
 #[derive(Debug)]
 struct Segment {
@@ -53,6 +55,8 @@ pub struct Sender {
     /// Framed messages. The first `cut` bytes are already in segments.
     stream: Vec<u8>,
     cut: usize,
+    /// Until then the stream waits for company, if all its messages can.
+    waits_until: Option<Time>,
     /// The sequence number of the first segment in flight.
     first: u64,
     flight: VecDeque<Segment>,
@@ -72,13 +76,26 @@ pub struct Sender {
 
 impl Sender {
     pub fn push(&mut self, message: &[u8]) -> usize {
+        self.stop_waiting();
         if self.cut > self.stream.len() / 2 {
             self.stream.drain(..std::mem::take(&mut self.cut));
         }
         if self.stream.is_empty() {
-            self.stream = Vec::with_capacity(message.len() + SPARE_BYTES);
+            self.stream = Vec::with_capacity(LEAST_BYTES.max(message.len() + SPARE_BYTES));
         }
         self.framer.put(message, &mut self.stream)
+    }
+
+    /// The same for a message that need not leave before `due`, unless others do or its packet is half full.
+    pub fn push_patiently(&mut self, message: &[u8], room: usize, due: Time) -> usize {
+        let due = if self.stream.is_empty() { Some(due) } else { self.waits_until };
+        let length = self.push(message);
+        self.waits_until = due.filter(|_| self.stream.len() < room / 2);
+        length
+    }
+
+    pub fn stop_waiting(&mut self) {
+        self.waits_until = None;
     }
 
     pub fn is_used(&self) -> bool {
@@ -90,7 +107,7 @@ impl Sender {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.retry_at
+        Time::earlier(self.retry_at, self.waits_until)
     }
 
     pub fn handle_timeout(&mut self, now: Time, rtt: &RttEstimator) {
@@ -213,7 +230,9 @@ impl Sender {
         if std::mem::take(&mut self.to_probe) {
             return Some(Outgoing { flags: Flags::ASK, segment: None });
         }
+        self.waits_until.take_if(|due| *due <= now);
         if self.stream.is_empty()
+            || self.waits_until.is_some()
             || self.flight.len() >= WINDOW_SEGMENTS
             || self.flight_bytes >= self.window.bytes()
         {

@@ -38,6 +38,8 @@ limits! {
     bytes_ahead: usize = 256 << 10, 200;
     /// Releases that a node's witness may keep for it. Beyond it, unlocks wait for their locks' homes.
     witnessed_releases: usize = 4096, 5;
+    /// A node's first so many sections have a witness only if their tokens stay.
+    sections_before_deposits: u64 = 64, 0;
     /// A lock that a node takes again within so many of its sections counts as revisited.
     revisit_sections: u64 = 1024, 4;
     /// The most tokens that are asked for ahead of a worker that takes locks at even distances.

@@ -24,4 +24,6 @@ pub enum ToCopy {
     More,
     /// Down the chain, with `--data`: this copy and all before it have the log this far on disk.
     Synced(Seq),
+    /// As [`Self::Append`], for releases that nobody waits for.
+    Deposit(Seq, Op),
 }

@@ -73,7 +73,7 @@ impl WellFormed for Want {
 impl WellFormed for ToLockHome {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Submit(batch) => batch.is_well_formed(),
+            Self::Submit(batch) | Self::Deposit { batch, .. } => batch.is_well_formed(),
             Self::Return { clock, loose, .. } => loose <= clock,
             Self::Holding { since, .. } => since.is_well_formed(),
             Self::Read { block, .. } => block.is_well_formed(),
@@ -139,7 +139,7 @@ fn is_of(block: Block, changes: &EncodedDiff) -> bool {
 impl WellFormed for ToCopy {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Append(seq, op) => seq.is_well_formed() && op.is_well_formed(),
+            Self::Append(seq, op) | Self::Deposit(seq, op) => seq.is_well_formed() && op.is_well_formed(),
             Self::Seed(seq, registry) => seq.is_well_formed() && registry.is_consistent(),
             Self::Fill { pieces, .. } => pieces.iter().all(Piece::is_well_formed),
             Self::Confirmed(_) | Self::More | Self::Synced(_) => true,

@@ -87,6 +87,13 @@ pub enum ToLockHome {
         /// Not before this clock is saved.
         through: Clock,
     },
+    /// Save these releases, for which nobody waits. Answered by [`ToLockUser::Deposited`], in its own time.
+    Deposit {
+        /// The releases.
+        batch: Arc<ReleaseBatch>,
+        /// Their unlock waits for [`ToLockUser::Logged`].
+        is_witness: bool,
+    },
 }
 
 /// To an agent that uses a lock.
@@ -118,6 +125,10 @@ pub enum ToLockUser {
     Bytes(LockBytes),
     /// Your witness has the release with this clock.
     Witnessed(Clock),
+    /// The home, as your witness, has every release through this clock.
+    Logged(Clock),
+    /// As [`Self::Saved`], but nobody waits for it.
+    Deposited(Clock),
 }
 
 /// The node that gets a token next.

@@ -293,6 +293,11 @@ impl Message {
         )
     }
 
+    /// Whether it may wait for a packet to ride on.
+    pub(crate) fn can_wait(&self) -> bool {
+        matches!(self, Self::Copy(_, ToCopy::Deposit(..)) | Self::LockUser(_, ToLockUser::Deposited(_)))
+    }
+
     /// Whether a home must have recovered before it handles this.
     pub(crate) fn needs_recovery(&self) -> bool {
         match self {

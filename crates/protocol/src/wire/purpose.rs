@@ -30,9 +30,10 @@ impl Message {
     /// What this is for.
     pub fn purpose(&self) -> Purpose {
         match self {
-            Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Await(_))
+            Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Deposit { .. } | ToLockHome::Await(_))
             | Self::Witness { .. }
-            | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
+            | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_))
+            | Self::LockUser(_, ToLockUser::Deposited(_) | ToLockUser::Logged(_)) => Purpose::Releases,
             Self::LockHome(_, ToLockHome::Read { .. })
             | Self::LockUser(_, ToLockUser::Bytes(_))
             | Self::PageHome(
@@ -58,9 +59,10 @@ impl Message {
             Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(..) => Purpose::Conditions,
-            Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
-                Purpose::Replication
-            }
+            Self::Copy(
+                _,
+                ToCopy::Append(..) | ToCopy::Deposit(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_),
+            ) => Purpose::Replication,
             Self::Coordinator(_) | Self::FromCoordinator(_) | Self::Mesh(..) | Self::Depth(_) => {
                 Purpose::Barriers
             }

@@ -43,7 +43,7 @@ impl ToCopy {
         let place = |node| chain.copies.iter().position(|copy| copy.node == node);
         let (Some(from), Some(to)) = (place(from), place(to)) else { return false };
         match self {
-            Self::Append(..) | Self::Synced(_) => from + 1 == to,
+            Self::Append(..) | Self::Deposit(..) | Self::Synced(_) => from + 1 == to,
             Self::Seed(..) | Self::Fill { .. } => from + 1 == to && !chain.copies[to].filled,
             Self::More => to + 1 == from && !chain.copies[from].filled,
             Self::Confirmed(_) => from + 1 == chain.copies.len(),
@@ -53,7 +53,10 @@ impl ToCopy {
     /// Whether all that it would store belongs in this shard.
     fn is_of(&self, shard: ShardId, view: &View) -> bool {
         match self {
-            Self::Append(_, Op::Save(lock, ..)) => view.shard_of_lock(*lock) == shard,
+            Self::Append(_, Op::Save(lock, ..)) | Self::Deposit(_, Op::Save(lock, ..)) => {
+                view.shard_of_lock(*lock) == shard
+            }
+            Self::Deposit(..) => false,
             Self::Append(_, Op::Write(write)) => view.shard_of_block(write.block) == shard,
             Self::Append(_, Op::Own(block, ..)) => view.shard_of_block(*block) == shard,
             Self::Append(_, Op::Register(_)) => shard == ShardId::REGISTRY,

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 const MACHINES: u16 = 8;
 const LOCKS: u64 = 200;
+const QUIET_LOCKS: u64 = 1000;
 const RECORD_BYTES: u64 = 320;
 const MUTEX_BYTES: u64 = 8;
 /// Each worker's sections, before the count and within it.
@@ -23,7 +24,9 @@ const COUNTED: u32 = 150;
 enum Workload {
     /// A record for each lock, about 13 to a page.
     Packed,
-    /// The same, each in a block of its own.
+    /// So many of those that a node seldom finds a lock in use, or takes it again soon.
+    Quiet,
+    /// The first, each in a block of its own.
     Spread,
     /// One of each lock's eight records, which lie on as many pages.
     Scatter,
@@ -39,6 +42,7 @@ impl Workload {
         let any = dice.roll(0..=LOCKS - 1);
         let (row, offset) = match self {
             Self::Packed => (any * (MUTEX_BYTES + RECORD_BYTES), 0),
+            Self::Quiet => (dice.roll(0..=QUIET_LOCKS - 1) * (MUTEX_BYTES + RECORD_BYTES), 0),
             Self::Spread => (any * APART, 0),
             Self::Scatter => (any * APART, dice.roll(0..=7) * 8192),
             Self::Hot => (0, 0),
@@ -76,7 +80,12 @@ fn sent(story: &Story) -> (u64, u64) {
 fn run_all(story: &mut Story, workload: Workload, sections: u32) -> Duration {
     let began = story.world.now();
     let mut errands = Vec::from_iter(
-        (0..MACHINES.into())
+        story
+            .world
+            .workers()
+            .map(|it| it.0)
+            .collect::<Vec<_>>()
+            .into_iter()
             .map(|worker| story.starts(worker, async move |t| workload.run(t, sections).await)),
     );
     let mut time = Duration::ZERO;
@@ -101,10 +110,14 @@ fn measure(workload: Workload, regime: Regime, mode: Mode) -> Cost {
         story.does(0, async |t| create(&t, u32::from(MACHINES) - 1).await);
         story.settle();
     }
-    run_all(&mut story, workload, WARMING);
-    let before = sent(&story);
-    let (time, now) = (run_all(&mut story, workload, COUNTED), sent(&story));
-    let each = |all: f64| all / f64::from(COUNTED * u32::from(MACHINES));
+    count(&mut story, workload, WARMING)
+}
+
+fn count(story: &mut Story, workload: Workload, warming: u32) -> Cost {
+    run_all(story, workload, warming);
+    let before = sent(story);
+    let (time, now) = (run_all(story, workload, COUNTED), sent(story));
+    let each = |all: f64| all / (f64::from(COUNTED) * story.world.workers().count() as f64);
     Cost {
         round_trips: each(time.div_duration_f64(2 * Weather::STILL.latency)),
         packets: each((now.0 - before.0) as f64),
@@ -124,6 +137,7 @@ fn costs_at_most(workload: Workload, saved: [f64; 3], ahead: [f64; 3]) {
             counts += &format!("\n{regime:?}, {mode:?}: {cost:.2?}");
         }
     }
+    eprintln!("{workload:?}{counts}");
     assert!(is_within, "{workload:?} is over its budget of {saved:?} and {ahead:?}:{counts}");
 }
 
@@ -150,6 +164,25 @@ fn a_hot_lock() {
 #[test]
 fn private_locks() {
     costs_at_most(Workload::Private, [1.1, 2.2, 420.0], [0.05, 0.1, 15.0]);
+}
+
+/// Sixteen workers, so many to a node, take quiet locks in a job of so many `machines`.
+fn quiet_cost(machines: u16, workers_per_node: u16) -> Cost {
+    let mut story = Story::with(machines, 16, |setup| {
+        (setup.job.consistency, setup.mortal) = (Consistency::Release, false);
+        setup.job.workers_per_node = workers_per_node.try_into().expect("it is not zero");
+        // A thousand locks stand for a million.
+        setup.job.limits = Limits { revisit_sections: 4, ..Limits::default() };
+    });
+    count(&mut story, Workload::Quiet, WARMING / 2)
+}
+
+#[test]
+fn a_quiet_lock_takes_four_hops_and_no_more_bytes_among_more_nodes() {
+    let [few, many] = [16, 256].map(|machines| quiet_cost(machines, 1));
+    eprintln!("QUIET {few:?} {many:?} {:?}", quiet_cost(64, 1));
+    assert!(few.round_trips <= 2.0 && few.packets <= 5.0 && few.bytes <= 1700.0, "{few:.2?}");
+    assert!(many.round_trips <= 2.1 && many.bytes <= few.bytes * 1.15, "{many:.2?}, against {few:.2?}");
 }
 
 #[test]

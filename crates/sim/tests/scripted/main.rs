@@ -8,6 +8,7 @@ mod crowd;
 mod cuts;
 mod data_races;
 mod debts;
+mod deposits;
 mod detours;
 mod discards;
 mod disks;

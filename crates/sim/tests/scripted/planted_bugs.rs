@@ -18,6 +18,7 @@ use crate::conditions::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
+use crate::deposits::*;
 use crate::discards::*;
 use crate::disks::*;
 use crate::failures::*;
@@ -124,6 +125,11 @@ catches! {
     silent_bias: BiasedUnlockPassesNothingOn by a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile,
     near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
     witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,
+    inherited_gap: WitnessedOverAGap by no_witness_answers_without_the_release_that_came_with_the_token saying "wrong byte",
+    gap_at_home: HomeWitnessesOverAGap by no_witness_answers_without_the_release_that_came_with_the_token saying "wrong byte",
+    far_home: AnyHomeIsAWitness by and_both_its_node_and_a_home_that_is_no_partner saying "wrong byte",
+    second_witness: WitnessesTakenForOne by a_new_witness_gets_what_the_last_has_not_answered_for saying "wrong byte",
+    slow_deposit: DepositNotHurried by a_deposit_waits_for_no_company_once_a_worker_waits_for_it saying "inner section took",
     silent_witness: WitnessKeepsSilent by a_witnessed_release_outlives_either_machine,
     forgotten_block: ForgottenBlockAwaited by a_section_fetches_again_the_pages_that_were_spilled_before_it_used_them,
     ignored_proposal: ProposalIgnored by a_checkpoint_outlives_the_only_member_that_took_its_commit,

@@ -50,7 +50,7 @@ impl LockUser {
         let flush = |lock| {
             let releases = &mut self.tokens.get_mut(&lock)?.releases;
             let clock = releases.flush(lock, cx);
-            releases.await_saved(lock, cx);
+            releases.hurry(lock, cx);
             Some((lock, clock))
         };
         self.ahead.flushing = Some(locks.into_iter().filter_map(flush).collect());

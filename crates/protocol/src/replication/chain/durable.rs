@@ -97,7 +97,7 @@ impl Chains {
             let first = applied.0 + 1;
             for seq in first.max(confirmed.0 + 1)..=through.0 {
                 let op = self.replica(shard).log[(seq - first) as usize].0.clone();
-                self.confirm(shard, Seq(seq), &op, cx);
+                self.confirm(shard, Seq(seq), &op, super::Pace::AtOnce, cx);
             }
         }
     }

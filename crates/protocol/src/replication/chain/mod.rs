@@ -27,6 +27,13 @@ pub(crate) enum Then {
     Recover,
 }
 
+/// When the messages that follow from a change leave.
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    AtOnce,
+    WithCompany,
+}
+
 /// A confirmed change that has just been applied at its primary.
 pub(crate) struct Applied {
     pub shard: ShardId,
@@ -172,22 +179,33 @@ impl Chains {
 
     /// Logs a change, and sends it down the chain.
     pub fn append(&mut self, shard: ShardId, op: Op, then: Option<Then>, cx: &mut Context) {
+        self.log(shard, op, then, Pace::AtOnce, cx);
+    }
+
+    /// The same for releases that nobody waits for. Any later change takes them along.
+    pub fn deposit(&mut self, shard: ShardId, op: Op, cx: &mut Context) {
+        self.log(shard, op, None, Pace::WithCompany, cx);
+    }
+
+    fn log(&mut self, shard: ShardId, op: Op, then: Option<Then>, pace: Pace, cx: &mut Context) {
         let seq = Seq(self.replica(shard).received().0 + 1);
         if let Some(next) = place(shard, cx).and_then(|place| place.after) {
-            cx.send(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())));
+            let message = if pace == Pace::AtOnce { ToCopy::Append } else { ToCopy::Deposit };
+            cx.send(next.node, Message::Copy(shard, message(seq, op.clone())));
         } else if cx.log_writer.is_none() && has_enough_copies(shard, cx) {
-            self.confirm(shard, seq, &op, cx);
+            self.confirm(shard, seq, &op, pace, cx);
         }
         self.replica_mut(shard).log.push_back((op, then));
         self.record_change(shard, cx);
     }
 
     /// At the last copy. A releaser hears at once; the primary can usually wait.
-    fn confirm(&mut self, shard: ShardId, seq: Seq, op: &Op, cx: &mut Context) {
+    fn confirm(&mut self, shard: ShardId, seq: Seq, op: &Op, pace: Pace, cx: &mut Context) {
         self.replica_mut(shard).confirmed = seq;
         self.ripe.push(shard);
         if let Op::Save(lock, release_batch, releaser) = op {
-            cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(release_batch.through));
+            let message = if pace == Pace::AtOnce { ToLockUser::Saved } else { ToLockUser::Deposited };
+            cx.tell_lock_user(*releaser, *lock, message(release_batch.through));
         }
         if op.is_urgent() {
             self.tell_confirmed(shard, cx);
@@ -229,7 +247,7 @@ impl Chains {
     pub fn expects(&self, shard: ShardId, message: &ToCopy) -> bool {
         let replica = self.replica(shard);
         match *message {
-            ToCopy::Append(seq, _) => seq.0 <= replica.received().0 + 1,
+            ToCopy::Append(seq, _) | ToCopy::Deposit(seq, _) => seq.0 <= replica.received().0 + 1,
             ToCopy::Seed(..) => replica.received() == Seq(0) && !replica.whole,
             ToCopy::Fill { .. } => !replica.whole,
             // A confirmation takes a shorter way than the log, and may reach a new copy first.
@@ -239,11 +257,12 @@ impl Chains {
 
     pub fn handle_message(&mut self, shard: ShardId, message: ToCopy, cx: &mut Context) {
         let replica = self.replica_mut(shard);
+        let pace = if matches!(message, ToCopy::Deposit(..)) { Pace::WithCompany } else { Pace::AtOnce };
         match message {
-            ToCopy::Append(seq, _) if seq <= replica.received() => {}
-            ToCopy::Append(seq, op) => {
+            ToCopy::Append(seq, _) | ToCopy::Deposit(seq, _) if seq <= replica.received() => {}
+            ToCopy::Append(seq, op) | ToCopy::Deposit(seq, op) => {
                 assert_eq!(seq.0, replica.received().0 + 1, "a log has no gaps");
-                self.append(shard, op, None, cx);
+                self.log(shard, op, None, pace, cx);
                 self.ripe.push(shard);
             }
             ToCopy::Confirmed(seq) => {
