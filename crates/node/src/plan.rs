@@ -38,6 +38,8 @@ pub struct Plan {
     pub link: Option<EmulatedNetwork>,
     /// Whether each node and its workers keep to their share of the cores, if the user has said.
     pub bind: Option<bool>,
+    /// For tests: nodes act as busy ones do.
+    pub feigns_load: bool,
     /// Whether ranks keep address randomisation even where they share cores.
     pub random_addresses: bool,
     /// The bytes of each machine's memory that are to stay free, if the user has said.

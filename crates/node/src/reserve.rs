@@ -9,7 +9,7 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::time::Duration;
 
-/// One for the event loop, and one for the threads that send and wake.
+/// One for the event loop, and one for the socket thread.
 const RESERVED: usize = 2;
 /// The workers must be left as many.
 const LEAST_CORES: usize = 2 * RESERVED;
@@ -19,6 +19,8 @@ pub const SPAN: Duration = Duration::from_millis(50);
 const LEAST_ACQUIRES: u32 = 100;
 /// How many workers may wait for a core on average. One more may before any is reserved, since some then wait behind the node.
 const MOST_QUEUED: f64 = 2.0;
+/// Reserved cores are kept until this part of the workers run. With fewer, more of their time is spent waiting for nodes than a core would gain.
+const MOST_RUNNING: f64 = 0.7;
 /// The weight of the last span in that average.
 const WEIGHT: f64 = 0.25;
 /// Once the workers have needed the cores, none is reserved for so long.
@@ -58,7 +60,8 @@ impl Load {
 /// The cores that all may use at other times, and those of the node and of its workers meanwhile.
 struct Cores {
     allowed: CpuSet,
-    nodes: CpuSet,
+    loops: CpuSet,
+    socket_threads: CpuSet,
     workers: Corner,
     workers_count: u32,
 }
@@ -69,6 +72,8 @@ pub struct Reserve {
     /// `None` if no core can be spared.
     cores: Option<Cores>,
     is_on: bool,
+    /// For tests: the spans so far, if the load is not looked at.
+    feigned_spans: Option<u32>,
     rests_until: Time,
     load: Load,
 }
@@ -92,15 +97,25 @@ impl Reserve {
     pub fn new(allowed: CpuSet, share: &[usize]) -> Self {
         let cores = || Cores {
             allowed,
-            nodes: set_of(&share[..RESERVED]),
+            loops: set_of(&share[..1]),
+            socket_threads: set_of(&share[1..RESERVED]),
             workers: Corner { first: share[RESERVED] as u16, end: share[share.len() - 1] as u16 + 1 },
             workers_count: (share.len() - RESERVED) as u32,
         };
         Self { cores: (share.len() >= LEAST_CORES).then(cores), ..Self::default() }
     }
 
+    /// For tests: has it be on in three spans of four, even with no core to spare.
+    pub fn feign_load(&mut self) {
+        self.feigned_spans = Some(0);
+    }
+
+    pub fn is_feigned(&self) -> bool {
+        self.feigned_spans.is_some()
+    }
+
     pub fn is_possible(&self) -> bool {
-        self.cores.is_some()
+        self.cores.is_some() || self.is_feigned()
     }
 
     pub fn is_on(&self) -> bool {
@@ -117,9 +132,18 @@ impl Reserve {
     }
 
     /// Now and then, decides anew. Tells whether that has changed anything, which must then be [applied](Self::apply).
-    pub fn decide_if_due(&mut self, is_wanted: bool, now: Time) -> bool {
-        let Some(cores) = self.cores.as_ref().filter(|_| now >= self.load.began + SPAN) else { return false };
-        let most = f64::from(cores.workers_count + u32::from(!self.is_on)) + MOST_QUEUED;
+    pub fn decide_if_due(&mut self, is_wanted: bool, workers: usize, now: Time) -> bool {
+        if now < self.load.began + SPAN {
+            return false;
+        }
+        if let Some(spans) = &mut self.feigned_spans {
+            (*spans, self.load.began) = (spans.wrapping_add(1), now);
+            let is_on = !spans.is_multiple_of(4);
+            return std::mem::replace(&mut self.is_on, is_on) != is_on;
+        }
+        let Some(cores) = &self.cores else { return false };
+        let few = f64::from(cores.workers_count) + MOST_QUEUED;
+        let most = if self.is_on { few.max(MOST_RUNNING * workers as f64) } else { few + 1.0 };
         let running = self.load.end_span(now);
         if self.is_on && running.is_some_and(|running| running > most) {
             self.rests_until = now + REST;
@@ -128,16 +152,19 @@ impl Reserve {
         std::mem::replace(&mut self.is_on, is_on) != is_on
     }
 
-    /// Moves the calling thread, and gives where the workers are to wait. Threads that it has started meanwhile are set free with it.
-    pub fn apply(&self) -> Corner {
+    /// Moves the calling thread and the socket thread, and gives where the workers are to wait. Each has a core of its own, since a virtual
+    /// machine would wake the one on the other's. Threads that the caller has started meanwhile are set free with it.
+    pub fn apply(&self, socket_thread: Option<Pid>) -> Corner {
         let Some(cores) = &self.cores else { return Corner::NONE };
         if self.is_on {
-            move_task(None, &cores.allowed, &cores.nodes);
+            move_task(None, &cores.allowed, &cores.loops);
+            socket_thread.inspect(|&it| move_task(Some(it), &cores.allowed, &cores.socket_threads));
             return cores.workers;
         }
         // This needs no descriptor, of which none may be free.
-        move_task(None, &cores.nodes, &cores.allowed);
-        own_threads().for_each(|thread| move_task(Some(thread), &cores.nodes, &cores.allowed));
+        move_task(None, &cores.loops, &cores.allowed);
+        socket_thread.inspect(|&it| move_task(Some(it), &cores.socket_threads, &cores.allowed));
+        own_threads().for_each(|thread| move_task(Some(thread), &cores.loops, &cores.allowed));
         Corner::NONE
     }
 }
@@ -161,7 +188,7 @@ mod tests {
             (0..acquires).for_each(|_| reserve.note_acquire());
             reserve.note_running(running, *now);
             *now = *now + SPAN;
-            reserve.decide_if_due(true, *now);
+            reserve.decide_if_due(true, 8, *now);
         }
         reserve.is_on()
     }
@@ -178,7 +205,7 @@ mod tests {
     fn workers_that_compute_get_them_back_and_keep_them_for_a_while() {
         let node = &mut on_four_cores();
         assert!(after(node, 10, 2, 500));
-        assert!(!after(node, 2, 8, 500) && !after(node, 10, 2, 500));
+        assert!(!after(node, 4, 8, 500) && !after(node, 10, 2, 500));
         assert!(after(node, 10, 2, 500));
         assert!(!after(node, 100, 8, 500));
     }

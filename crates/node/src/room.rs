@@ -54,8 +54,11 @@ impl CoreShare {
         // Under a quota, the cores that are allowed are not the job's alone.
         let is_users_choice = plan.bind == Some(false) || is_binding_asked_for();
         let may_reserve = !is_users_choice && usable == cores.len();
-        let reserve =
+        let mut reserve =
             Reserve::new(sched_getaffinity(None).unwrap_or_default(), if may_reserve { mine } else { &[] });
+        if plan.feigns_load {
+            reserve.feign_load();
+        }
         Self {
             cores: usable / nodes,
             nodes,

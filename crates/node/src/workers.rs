@@ -475,12 +475,16 @@ impl Workers {
     }
 
     /// Nobody spins while other programs crowd the machine.
-    pub fn adapt_to_load(&mut self, now: Time) {
+    pub fn adapt_to_load(&mut self, socket_thread: Option<rustix::process::Pid>, now: Time) {
         if self.room.look_around(self.workers.len(), now) {
             self.switchboard.set_manner(self.room.manner(self.workers.len()));
         }
-        if self.room.reserve.decide_if_due(self.room.is_filled_by(self.workers.len()), now) {
-            self.switchboard.set_corner(self.room.reserve.apply());
+        if self.room.reserve.decide_if_due(
+            self.room.is_filled_by(self.workers.len()),
+            self.workers.len(),
+            now,
+        ) {
+            self.switchboard.set_corner(self.room.reserve.apply(socket_thread));
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It has all its cores back before its program goes on. So no program counts fewer, and no thread or child inherits them.
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use std::cell::Cell;
 
 thread_local! {
@@ -28,9 +28,16 @@ impl Corner {
     /// No corner at all.
     pub const NONE: Self = Self { first: 0, end: 0 };
 
-    /// Has the calling thread keep to those of its cores that lie here, if any does, until it [leaves](leave).
+    /// Has the calling thread keep to those of its cores that lie here, if any does, until it [leaves](leave). One that is here already
+    /// is left free, which spares four system calls: the scheduler seldom moves it to a core on which a node spins.
     pub fn enter(self) {
-        if self == Self::NONE || KEPT.get().is_some() {
+        if self != Self::NONE && !(self.first.into()..self.end.into()).contains(&sched_getcpu()) {
+            self.keep_to();
+        }
+    }
+
+    fn keep_to(self) {
+        if KEPT.get().is_some() {
             return;
         }
         let (Ok(own), mut kept) = (sched_getaffinity(None), CpuSet::new()) else { return };
@@ -59,7 +66,7 @@ mod tests {
     fn a_thread_has_its_own_cores_again_afterwards() {
         let own = sched_getaffinity(None).unwrap();
         let first = (0..).find(|&core| own.is_set(core.into())).unwrap();
-        Corner { first, end: first + 1 }.enter();
+        Corner { first, end: first + 1 }.keep_to();
         assert_eq!(sched_getaffinity(None).unwrap().count(), 1);
         leave();
         assert_eq!(sched_getaffinity(None), Ok(own));

@@ -1,5 +1,6 @@
 //! What happens when workers and machines fail, on real processes.
 
+mod busy;
 mod chaos;
 mod cuts;
 mod errands;

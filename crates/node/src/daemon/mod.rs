@@ -42,6 +42,8 @@ const SPIN: Duration = Duration::from_micros(100);
 /// The same while its workers step from barrier to barrier: a short step would otherwise end with three wake-ups.
 /// The same again if its workers and threads all have cores too, since a section would begin with as many.
 const LONG_SPIN: Duration = Duration::from_millis(1);
+/// How often a busy node asks the kernel for its rarer inputs, such as bulk and exits.
+const POLL_GAP: Duration = Duration::from_micros(50);
 /// Turns with an awaited lock that are served before the node's other workers and packets have theirs.
 const EXPRESS_ROUNDS: usize = 16;
 /// How long workers that have left may take over their exit, once the node itself is finished. A script that runs on after
@@ -86,6 +88,8 @@ pub struct Daemon<'a> {
     gauge: Gauge,
     /// When a worker last passed a barrier.
     stepped: Time,
+    /// When the kernel was last asked for events, while spinning.
+    polled: Time,
     /// The workers whose interrupts some ranks' stand-ins have yet to serve. Each sends one at a time.
     interrupts: Vec<(Peer, Vec<(WorkerId, u32)>)>,
     /// Where the launcher can open the image.
@@ -143,6 +147,7 @@ impl<'a> Daemon<'a> {
             is_programs_end: false,
             spinner: Spinner::default(),
             stepped: Time(0),
+            polled: Time(0),
             interrupts: Vec::new(),
             image_path,
             chore: None,
@@ -160,7 +165,7 @@ impl<'a> Daemon<'a> {
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
         }
         if self.workers.reserve().is_possible() {
-            self.network.start_send_thread()?;
+            self.network.start_socket_thread(self.workers.reserve().is_feigned())?;
         }
         let (mut turned, mut has_joined) = (now(), false);
         loop {
@@ -190,10 +195,14 @@ impl<'a> Daemon<'a> {
                 }
             }
             self.receive_packets();
+            if self.workers.reserve().is_on() && !self.workers.are_quiet() {
+                // Sending costs the loop little then, so answers do not wait for the requests to be served.
+                self.post();
+            }
             self.receive_requests();
             self.answer_interrupts();
             turned = now();
-            self.workers.adapt_to_load(turned);
+            self.workers.adapt_to_load(self.network.socket_thread(), turned);
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
                 self.report_scripts();
@@ -225,7 +234,7 @@ impl<'a> Daemon<'a> {
 
     /// Returns when there is input, or something is due.
     fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
-        if self.workers.leave_room() && self.spin(poll, events) {
+        if (self.workers.leave_room() || self.workers.reserve().is_on()) && self.spin(poll, events) {
             return Ok(());
         }
         self.network.watch()?;
@@ -244,9 +253,17 @@ impl<'a> Daemon<'a> {
             return false;
         }
         let (is_stepping, has_plenty) = (now() < self.stepped + LONG_SPIN, self.workers.leave_plenty());
+        let poll_gap = if self.workers.reserve().is_on() { POLL_GAP } else { Duration::ZERO };
         let has_input = || {
-            let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
-            self.network.look() || polled && !(events.is_empty() && self.workers.are_quiet())
+            let now = now();
+            events.clear();
+            if now >= self.polled + poll_gap {
+                self.polled = now;
+                if poll.poll(events, Some(Duration::ZERO)).is_err() {
+                    return self.network.look(now);
+                }
+            }
+            self.network.look(now) || !(events.is_empty() && self.workers.are_quiet())
         };
         if self.workers.reserve().is_on() {
             self.spinner.spin(LONG_SPIN, has_input)
@@ -330,7 +347,7 @@ impl<'a> Daemon<'a> {
         let signal = self.workers.send_signals().then_some(lockclock_sys::user_signal::DELAY);
         let sending = (!self.sendings.is_idle()).then_some(sendings::REPEAT);
         let cores = self.workers.reserve().is_on().then_some(crate::reserve::SPAN);
-        let sleep = [protocol, self.network.due(), cores, ending, sample, signal, sending]
+        let sleep = [protocol, self.network.longest_sleep(), cores, ending, sample, signal, sending]
             .into_iter()
             .flatten()
             .min();

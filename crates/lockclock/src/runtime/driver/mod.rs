@@ -493,7 +493,10 @@ impl Driver {
     fn spin(&mut self, is_over: impl Fn(&Self) -> bool) -> bool {
         self.line.corner().enter();
         let mut spinner = std::mem::take(&mut self.spinner);
-        let is_over = || is_over(self);
+        let is_over = || {
+            self.line.corner().enter();
+            is_over(self)
+        };
         let came = match self.line.manner() {
             Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
                 spinner.spin_apart(BARRIER_SPIN, is_over)
