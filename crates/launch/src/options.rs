@@ -166,7 +166,7 @@ pub struct RunOptions {
     /// For tests: shrink every limit, so that a small program takes the paths of a large one
     #[arg(long, hide = true)]
     pub shrunk_limits: bool,
-    /// For tests: have nodes reserve cores and use their socket threads most of the time, whatever the load
+    /// For tests: have nodes reserve cores and use their send threads most of the time, whatever the load
     #[arg(long, hide = true)]
     pub busy_nodes: bool,
 }

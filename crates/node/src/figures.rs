@@ -40,7 +40,7 @@ impl Figures {
         self.worker_time += other.worker_time;
         self.wire.bytes += other.wire.bytes;
         self.wire.datagrams += other.wire.datagrams;
-        self.wire.by_socket_thread += other.wire.by_socket_thread;
+        self.wire.by_send_thread += other.wire.by_send_thread;
         self.wire.dropped += other.wire.dropped;
         self.wire.refused += other.wire.refused;
         add_each(&mut self.waits, &other.waits, Waits::add);

@@ -9,7 +9,7 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::time::Duration;
 
-/// One for the event loop, and one for the socket thread.
+/// One for the event loop, and one for the send thread.
 const RESERVED: usize = 2;
 /// The workers must be left as many.
 const LEAST_CORES: usize = 2 * RESERVED;
@@ -61,7 +61,7 @@ impl Load {
 struct Cores {
     allowed: CpuSet,
     loops: CpuSet,
-    socket_threads: CpuSet,
+    send_threads: CpuSet,
     workers: Corner,
     workers_count: u32,
 }
@@ -98,7 +98,7 @@ impl Reserve {
         let cores = || Cores {
             allowed,
             loops: set_of(&share[..1]),
-            socket_threads: set_of(&share[1..RESERVED]),
+            send_threads: set_of(&share[1..RESERVED]),
             workers: Corner { first: share[RESERVED] as u16, end: share[share.len() - 1] as u16 + 1 },
             workers_count: (share.len() - RESERVED) as u32,
         };
@@ -152,18 +152,18 @@ impl Reserve {
         std::mem::replace(&mut self.is_on, is_on) != is_on
     }
 
-    /// Moves the calling thread and the socket thread, and gives where the workers are to wait. Each has a core of its own, since a virtual
+    /// Moves the calling thread and the send thread, and gives where the workers are to wait. Each has a core of its own, since a virtual
     /// machine would wake the one on the other's. Threads that the caller has started meanwhile are set free with it.
-    pub fn apply(&self, socket_thread: Option<Pid>) -> Corner {
+    pub fn apply(&self, send_thread: Option<Pid>) -> Corner {
         let Some(cores) = &self.cores else { return Corner::NONE };
         if self.is_on {
             move_task(None, &cores.allowed, &cores.loops);
-            socket_thread.inspect(|&it| move_task(Some(it), &cores.allowed, &cores.socket_threads));
+            send_thread.inspect(|&it| move_task(Some(it), &cores.allowed, &cores.send_threads));
             return cores.workers;
         }
         // This needs no descriptor, of which none may be free.
         move_task(None, &cores.loops, &cores.allowed);
-        socket_thread.inspect(|&it| move_task(Some(it), &cores.socket_threads, &cores.allowed));
+        send_thread.inspect(|&it| move_task(Some(it), &cores.send_threads, &cores.allowed));
         own_threads().for_each(|thread| move_task(Some(thread), &cores.loops, &cores.allowed));
         Corner::NONE
     }

@@ -475,7 +475,7 @@ impl Workers {
     }
 
     /// Nobody spins while other programs crowd the machine.
-    pub fn adapt_to_load(&mut self, socket_thread: Option<rustix::process::Pid>, now: Time) {
+    pub fn adapt_to_load(&mut self, send_thread: Option<rustix::process::Pid>, now: Time) {
         if self.room.look_around(self.workers.len(), now) {
             self.switchboard.set_manner(self.room.manner(self.workers.len()));
         }
@@ -484,7 +484,7 @@ impl Workers {
             self.workers.len(),
             now,
         ) {
-            self.switchboard.set_corner(self.room.reserve.apply(socket_thread));
+            self.switchboard.set_corner(self.room.reserve.apply(send_thread));
         }
     }
 

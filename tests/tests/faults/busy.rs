@@ -1,20 +1,17 @@
-//! Nodes that reserve cores and leave their sockets to a thread, while machines pause and die.
+//! Nodes that reserve cores and leave their sending to a thread, while machines pause and die.
 
 use lockclock_tests::{Sandbox, Signal, eventually, signal};
 
-/// Returns once the nodes' socket threads have received some more, and gives a node's process.
+/// Returns once the nodes' send threads have sent some more, and gives a node's process.
 fn await_threads(sandbox: &Sandbox, slot: usize) -> u32 {
-    let received = || {
+    let sent = || {
         let status = sandbox.status()?;
-        Some((
-            status["counters"]["socket_thread_datagrams"].as_u64()?,
-            status["nodes"][slot]["pid"].as_u64()?,
-        ))
+        Some((status["counters"]["send_thread_batches"].as_u64()?, status["nodes"][slot]["pid"].as_u64()?))
     };
     let mut least = u64::MAX;
-    eventually("the socket threads to receive", || {
+    eventually("the send threads to send", || {
         // The count begins again when a job goes back.
-        let (count, pid) = received()?;
+        let (count, pid) = sent()?;
         least = least.min(count);
         (count > least + 200).then_some(pid as u32)
     })

@@ -53,7 +53,7 @@ impl<'a> Summarizer<'a> {
         snapshots().for_each(|snapshot| figures.add(&snapshot.figures));
         figures.counters.extend([
             ("datagrams".into(), figures.wire.datagrams),
-            ("socket_thread_datagrams".into(), figures.wire.by_socket_thread),
+            ("send_thread_batches".into(), figures.wire.by_send_thread),
             ("dropped_packets".into(), figures.wire.dropped),
             ("refused_packets".into(), figures.wire.refused),
         ]);

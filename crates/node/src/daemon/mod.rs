@@ -165,7 +165,7 @@ impl<'a> Daemon<'a> {
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
         }
         if self.workers.reserve().is_possible() {
-            self.network.start_socket_thread(self.workers.reserve().is_feigned())?;
+            self.network.start_send_thread(self.workers.reserve().is_feigned())?;
         }
         let (mut turned, mut has_joined) = (now(), false);
         loop {
@@ -195,14 +195,10 @@ impl<'a> Daemon<'a> {
                 }
             }
             self.receive_packets();
-            if self.workers.reserve().is_on() && !self.workers.are_quiet() {
-                // Sending costs the loop little then, so answers do not wait for the requests to be served.
-                self.post();
-            }
             self.receive_requests();
             self.answer_interrupts();
             turned = now();
-            self.workers.adapt_to_load(self.network.socket_thread(), turned);
+            self.workers.adapt_to_load(self.network.send_thread(), turned);
             if self.workers.sweep_if_due(turned) {
                 self.bury_orphans();
                 self.report_scripts();
@@ -260,10 +256,10 @@ impl<'a> Daemon<'a> {
             if now >= self.polled + poll_gap {
                 self.polled = now;
                 if poll.poll(events, Some(Duration::ZERO)).is_err() {
-                    return self.network.look(now);
+                    return self.network.look();
                 }
             }
-            self.network.look(now) || !(events.is_empty() && self.workers.are_quiet())
+            self.network.look() || !(events.is_empty() && self.workers.are_quiet())
         };
         if self.workers.reserve().is_on() {
             self.spinner.spin(LONG_SPIN, has_input)
@@ -347,7 +343,7 @@ impl<'a> Daemon<'a> {
         let signal = self.workers.send_signals().then_some(lockclock_sys::user_signal::DELAY);
         let sending = (!self.sendings.is_idle()).then_some(sendings::REPEAT);
         let cores = self.workers.reserve().is_on().then_some(crate::reserve::SPAN);
-        let sleep = [protocol, self.network.longest_sleep(), cores, ending, sample, signal, sending]
+        let sleep = [protocol, self.network.due(), cores, ending, sample, signal, sending]
             .into_iter()
             .flatten()
             .min();

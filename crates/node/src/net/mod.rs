@@ -6,7 +6,7 @@ mod delay_line;
 mod direct_sender;
 pub mod frames;
 mod outflow;
-mod socket_thread;
+mod send_thread;
 mod tcp;
 mod udp;
 
@@ -24,7 +24,6 @@ use delay_line::DelayLine;
 use lockclock_protocol::{Limits, Slot, Time};
 use mio::{Interest, Registry, event::Event, unix::SourceFd};
 use serde::{Deserialize, Serialize};
-use socket_thread::Arrivals;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
@@ -93,8 +92,8 @@ pub struct Wire {
     pub bytes: u64,
     /// Datagrams sent.
     pub datagrams: u64,
-    /// Datagrams that the socket thread has received.
-    pub by_socket_thread: u64,
+    /// Batches of them that were left to the send thread.
+    pub by_send_thread: u64,
     /// Packets not sent, for want of room or of a route.
     pub dropped: u64,
     /// Packets received that were not genuine, or not new.
@@ -121,7 +120,6 @@ pub struct Network {
     delay_line: Option<DelayLine>,
     /// Absent only while its datagrams are being handled.
     inbox: Option<Inbox>,
-    arrivals: Arrivals,
     peers: Vec<Peer>,
     /// Those that it falls to this node to greet unasked: the half of all slots that follow its own.
     to_meet: Vec<Slot>,
@@ -134,7 +132,6 @@ pub struct Network {
     is_watched: bool,
     datagrams_ready: bool,
     listener_ready: bool,
-    by_socket_thread: u64,
     refused: u64,
 }
 
@@ -163,7 +160,6 @@ impl Network {
             tcp: Tcp::bind(local, plan.mtu, registry)?,
             delay_line: interface.map(|it| DelayLine::new(it, neighbours, registry)).transpose()?,
             inbox: Some(Inbox::new()),
-            arrivals: Arrivals::default(),
             peers: addresses.iter().map(peer).collect(),
             to_meet: (0..slots).cycle().skip(me.index() + 1).take(usize::from(slots / 2)).map(Slot).collect(),
             met: (0, Time(0)),
@@ -174,7 +170,6 @@ impl Network {
             is_watched: false,
             datagrams_ready: false,
             listener_ready: false,
-            by_socket_thread: 0,
             refused: 0,
         })
     }
@@ -200,7 +195,8 @@ impl Network {
     pub fn wire(&self) -> Wire {
         let udp::Sent { datagrams, bytes, dropped } = self.udp.sent();
         let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped);
-        Wire { bytes, datagrams, by_socket_thread: self.by_socket_thread, dropped, refused: self.refused }
+        let by_send_thread = self.udp.send_thread().map_or(0, |thread| thread.given());
+        Wire { bytes, datagrams, by_send_thread, dropped, refused: self.refused }
     }
 
     /// Notes that one of the sockets is ready.
@@ -220,7 +216,6 @@ impl Network {
 
     /// Has the poll announce datagrams, also those that have already come.
     pub fn watch(&mut self) -> io::Result<()> {
-        self.udp.socket_thread().inspect(|thread| thread.set_watched(false));
         if std::mem::replace(&mut self.is_watched, true) {
             return Ok(());
         }
@@ -229,28 +224,12 @@ impl Network {
 
     /// Whether datagrams have come, for a node that spins. The poll stops announcing them until [`Self::watch`]: that
     /// costs a sender on the same machine a tenth of each, for the cache lines that it takes from the spinner.
-    pub fn look(&mut self, now: Time) -> bool {
+    pub fn look(&mut self) -> bool {
         self.is_watched = self.is_watched && self.registry.deregister(&mut SourceFd(&self.udp.fd())).is_err();
         let inbox = self.inbox.as_mut().expect("receiving does not nest");
-        if !self.udp.socket_thread().is_some_and(|thread| thread.listens(now)) {
-            inbox.fill(self.udp.socket());
-            self.datagrams_ready = !inbox.is_empty();
-        }
-        self.datagrams_ready || self.arrivals_due() == Some(Duration::ZERO)
-    }
-
-    /// The longest that the node may sleep, once it has had the poll [watch](Self::watch).
-    pub fn longest_sleep(&self) -> Option<Duration> {
-        [self.due(), self.arrivals_due()].into_iter().flatten().min()
-    }
-
-    fn arrivals_due(&self) -> Option<Duration> {
-        if self.arrivals.is_empty() { self.udp.arrivals_due() } else { Some(Duration::ZERO) }
-    }
-
-    /// Its id, once it runs.
-    pub fn socket_thread(&mut self) -> Option<rustix::process::Pid> {
-        self.udp.socket_thread()?.id()
+        self.udp.receive(inbox);
+        self.datagrams_ready = !inbox.is_empty();
+        self.datagrams_ready
     }
 
     /// How soon there is work to do that no event will announce.
@@ -272,25 +251,11 @@ impl Network {
 
     fn read_sockets(&mut self, mut deliver: impl FnMut(Lane, Slot, &[u8], Time)) {
         let mut inbox = self.inbox.take().expect("receiving does not nest");
-        let mut arrivals = std::mem::take(&mut self.arrivals);
-        self.udp.socket_thread().inspect(|thread| thread.take_arrivals(&mut arrivals));
-        while !arrivals.is_empty() {
-            let now = now();
-            arrivals.take_some(|it| {
-                self.by_socket_thread += 1;
-                self.refused += u64::from(self.handle_datagram(it, now, &mut deliver).is_err())
-            });
-            // Those in the socket are later.
-            if !self.datagrams_ready {
-                break;
-            }
-        }
-        self.arrivals = arrivals;
         for _ in 0..BATCHES_PER_TURN {
             if !self.datagrams_ready {
                 break;
             }
-            inbox.fill(self.udp.socket());
+            self.udp.receive(&mut inbox);
             self.datagrams_ready = inbox.is_full();
             let now = now();
             for datagram in inbox.take_datagrams() {
@@ -436,9 +401,14 @@ impl Network {
         Some(DirectSender { outlet, socket, address: self.peers[to.index()].address, trailer })
     }
 
-    /// Starts a thread that sends and receives datagrams for a node that is busy, or for any if it `is_eager`.
-    pub fn start_socket_thread(&mut self, is_eager: bool) -> io::Result<()> {
-        self.udp.start_socket_thread(is_eager)
+    /// Starts a thread that sends datagrams for a node that is busy, or for any if it `is_eager`.
+    pub fn start_send_thread(&mut self, is_eager: bool) -> io::Result<()> {
+        self.udp.start_send_thread(is_eager)
+    }
+
+    /// Its id, once it runs.
+    pub fn send_thread(&self) -> Option<rustix::process::Pid> {
+        self.udp.send_thread()?.id()
     }
 
     /// Like [`Self::flush`], where that thread has a core.

@@ -1,13 +1,12 @@
 //! A UDP socket that moves many datagrams with each system call.
 
-use super::socket_thread::{Arrivals, Port, SocketThread};
+use super::send_thread::SendThread;
 use smallvec::SmallVec;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 /// The largest IP packet that a node sends by UDP, whatever the route allows: a jumbo frame.
 pub const MAX_MTU: usize = 9000;
@@ -52,24 +51,6 @@ impl Inbox {
         self.lengths.len() == BATCH
     }
 
-    /// Takes in what has arrived, if it is empty. Senders' addresses prove nothing, and are not asked for.
-    pub fn fill(&mut self, socket: &Socket) {
-        if !self.is_empty() {
-            return;
-        }
-        let mut data: [_; BATCH] = std::array::from_fn(|index| libc::iovec {
-            iov_base: self.buffers[index].as_mut_ptr().cast(),
-            iov_len: MAX_MTU,
-        });
-        let mut messages = data.each_mut().map(message);
-        // SAFETY: no safe wrapper of this call is free of allocation. Each of the `BATCH` messages points
-        // to a buffer of the stated length, and all of them outlive the call.
-        let count = unsafe {
-            libc::recvmmsg(socket.as_raw_fd(), messages.as_mut_ptr(), BATCH as _, 0, std::ptr::null_mut())
-        };
-        self.lengths.extend(messages[..count.max(0) as usize].iter().map(|one| one.msg_len as usize));
-    }
-
     pub fn take_datagrams(&mut self) -> impl Iterator<Item = &mut [u8]> {
         self.lengths.drain(..).zip(&mut self.buffers).map(|(length, buffer)| &mut buffer[..length])
     }
@@ -80,7 +61,7 @@ pub struct Udp {
     socket: Arc<Socket>,
     exit: Arc<Exit>,
     backlog: Backlog,
-    socket_thread: Option<SocketThread<Backlog>>,
+    send_thread: Option<SendThread<Backlog>>,
 }
 
 #[derive(Default)]
@@ -97,32 +78,6 @@ struct Exit {
     peers: Vec<SockAddr>,
     header_bytes: usize,
     sent: Mutex<Sent>,
-}
-
-struct ThreadsPort {
-    exit: Arc<Exit>,
-    inbox: Inbox,
-}
-
-impl Port for ThreadsPort {
-    type Batch = Backlog;
-
-    /// What the kernel has no room for is lost here, and the link sends it again.
-    fn send(&mut self, backlog: &mut Backlog) {
-        self.exit.flush(backlog);
-        if !backlog.waiting.is_empty() {
-            self.exit.sent().dropped += std::mem::take(backlog).waiting.len() as u64;
-        }
-    }
-
-    fn receive(&mut self) -> bool {
-        self.inbox.fill(&self.exit.socket);
-        !self.inbox.is_empty()
-    }
-
-    fn deliver(&mut self, arrivals: &mut Arrivals) {
-        self.inbox.take_datagrams().for_each(|datagram| arrivals.add(datagram));
-    }
 }
 
 fn message(data: &mut libc::iovec) -> libc::mmsghdr {
@@ -146,26 +101,24 @@ impl Udp {
             header_bytes: header_bytes(address),
             sent: Mutex::default(),
         };
-        Ok(Self { socket, exit: Arc::new(exit), backlog: Backlog::default(), socket_thread: None })
+        Ok(Self { socket, exit: Arc::new(exit), backlog: Backlog::default(), send_thread: None })
     }
 
-    pub fn start_socket_thread(&mut self, is_eager: bool) -> io::Result<()> {
-        self.socket_thread = Some(SocketThread::start(
-            ThreadsPort { exit: self.exit.clone(), inbox: Inbox::new() },
-            is_eager,
-        )?);
+    /// What the kernel has no room for is lost there, and the link sends it again.
+    pub fn start_send_thread(&mut self, is_eager: bool) -> io::Result<()> {
+        let exit = self.exit.clone();
+        let send = move |backlog: &mut Backlog| {
+            exit.flush(backlog);
+            if !backlog.waiting.is_empty() {
+                exit.sent().dropped += std::mem::take(backlog).waiting.len() as u64;
+            }
+        };
+        self.send_thread = Some(SendThread::start(send, is_eager)?);
         Ok(())
     }
 
-    pub fn socket_thread(&mut self) -> Option<&mut SocketThread<impl Sized + use<>>> {
-        self.socket_thread.as_mut()
-    }
-
-    /// How soon the socket thread may have datagrams, of which no event will tell.
-    pub fn arrivals_due(&self) -> Option<Duration> {
-        let thread = self.socket_thread.as_ref()?;
-        let later = thread.is_on_duty().then_some(Duration::from_millis(1));
-        if thread.has_arrivals() { Some(Duration::ZERO) } else { later }
+    pub fn send_thread(&self) -> Option<&SendThread<impl Sized>> {
+        self.send_thread.as_ref()
     }
 
     pub fn sent(&self) -> Sent {
@@ -178,6 +131,23 @@ impl Udp {
 
     pub fn fd(&self) -> RawFd {
         self.socket.as_raw_fd()
+    }
+
+    /// Fills `inbox` with what has arrived, if it is empty. Senders' addresses prove nothing, and are not asked for.
+    pub fn receive(&self, inbox: &mut Inbox) {
+        if !inbox.is_empty() {
+            return;
+        }
+        let mut data: [_; BATCH] = std::array::from_fn(|index| libc::iovec {
+            iov_base: inbox.buffers[index].as_mut_ptr().cast(),
+            iov_len: MAX_MTU,
+        });
+        let mut messages = data.each_mut().map(message);
+        // SAFETY: no safe wrapper of this call is free of allocation. Each of the `BATCH` messages points
+        // to a buffer of the stated length, and all of them outlive the call.
+        let count =
+            unsafe { libc::recvmmsg(self.fd(), messages.as_mut_ptr(), BATCH as _, 0, std::ptr::null_mut()) };
+        inbox.lengths.extend(messages[..count.max(0) as usize].iter().map(|one| one.msg_len as usize));
     }
 
     /// Queues the datagram that `write` appends to a buffer.
@@ -202,16 +172,16 @@ impl Udp {
 
     /// Sends as much as the kernel takes, after all that came before.
     pub fn flush(&mut self) {
-        self.socket_thread.iter().for_each(SocketThread::catch_up);
+        self.send_thread.iter().for_each(SendThread::catch_up);
         self.exit.flush(&mut self.backlog);
     }
 
-    /// The same, but the socket thread may do it, in its own time.
+    /// The same, but the send thread may do it, in its own time.
     pub fn hand_over(&mut self) {
         if !self.has_backlog() {
             return;
         }
-        let thread = self.socket_thread.as_mut().and_then(|thread| thread.is_wanted().then_some(thread));
+        let thread = self.send_thread.as_mut().and_then(|thread| thread.is_wanted().then_some(thread));
         match thread {
             Some(thread) => thread.give(&mut self.backlog),
             None => self.exit.flush(&mut self.backlog),
@@ -259,7 +229,7 @@ impl Exit {
             message.msg_hdr.msg_name = self.peers[peer].as_ptr().cast_mut().cast();
             message.msg_hdr.msg_namelen = self.peers[peer].len();
         }
-        // SAFETY: as in `fill`. The messages point to live datagrams and addresses,
+        // SAFETY: as in `receive`. The messages point to live datagrams and addresses,
         // which the kernel only reads.
         let count =
             unsafe { libc::sendmmsg(self.socket.as_raw_fd(), messages.as_mut_ptr(), batch.len() as _, 0) };

@@ -137,23 +137,22 @@ fn costs_at_most(workload: Workload, saved: [f64; 3], ahead: [f64; 3]) {
             counts += &format!("\n{regime:?}, {mode:?}: {cost:.2?}");
         }
     }
-    eprintln!("{workload:?}{counts}");
     assert!(is_within, "{workload:?} is over its budget of {saved:?} and {ahead:?}:{counts}");
 }
 
 #[test]
 fn packed_records() {
-    costs_at_most(Workload::Packed, [2.5, 6.6, 1460.0], [1.3, 4.2, 820.0]);
+    costs_at_most(Workload::Packed, [2.3, 6.6, 1520.0], [1.3, 4.2, 820.0]);
 }
 
 #[test]
 fn spread_records() {
-    costs_at_most(Workload::Spread, [2.5, 6.6, 1460.0], [1.3, 4.2, 820.0]);
+    costs_at_most(Workload::Spread, [2.3, 6.6, 1520.0], [1.3, 4.2, 820.0]);
 }
 
 #[test]
 fn scattered_records() {
-    costs_at_most(Workload::Scatter, [3.4, 9.9, 2180.0], [2.1, 7.0, 1500.0]);
+    costs_at_most(Workload::Scatter, [3.15, 9.5, 2260.0], [2.1, 7.0, 1500.0]);
 }
 
 #[test]
@@ -166,11 +165,10 @@ fn private_locks() {
     costs_at_most(Workload::Private, [1.1, 2.2, 420.0], [0.05, 0.1, 15.0]);
 }
 
-/// Sixteen workers, so many to a node, take quiet locks in a job of so many `machines`.
-fn quiet_cost(machines: u16, workers_per_node: u16) -> Cost {
+/// Sixteen workers take quiet locks in a job of so many `machines`.
+fn quiet_cost(machines: u16) -> Cost {
     let mut story = Story::with(machines, 16, |setup| {
         (setup.job.consistency, setup.mortal) = (Consistency::Release, false);
-        setup.job.workers_per_node = workers_per_node.try_into().expect("it is not zero");
         // A thousand locks stand for a million.
         setup.job.limits = Limits { revisit_sections: 4, ..Limits::default() };
     });
@@ -179,9 +177,8 @@ fn quiet_cost(machines: u16, workers_per_node: u16) -> Cost {
 
 #[test]
 fn a_quiet_lock_takes_four_hops_and_no_more_bytes_among_more_nodes() {
-    let [few, many] = [16, 256].map(|machines| quiet_cost(machines, 1));
-    eprintln!("QUIET {few:?} {many:?} {:?}", quiet_cost(64, 1));
-    assert!(few.round_trips <= 2.0 && few.packets <= 5.0 && few.bytes <= 1700.0, "{few:.2?}");
+    let [few, many] = [16, 256].map(|machines| quiet_cost(machines));
+    assert!(few.round_trips <= 2.0 && few.packets <= 5.2 && few.bytes <= 1420.0, "{few:.2?}");
     assert!(many.round_trips <= 2.1 && many.bytes <= few.bytes * 1.15, "{many:.2?}, against {few:.2?}");
 }
 
