@@ -17,10 +17,10 @@ const TRIPS_PER_RECALL: u32 = 20;
 const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_DELAY: Duration = Duration::from_millis(100);
 
-/// When messages that have found no company leave. It is one time for all links, so that the node is woken once.
-fn next_beat(now: Time) -> Time {
+/// When messages that have found no company leave. These are the same times for all links, so that the node is woken once.
+fn beat_after(now: Time, ticks: u64) -> Time {
     let beat = TICK.as_micros() as u64;
-    Time((now.0 / beat + 1) * beat)
+    Time((now.0 / beat + ticks) * beat)
 }
 
 pub struct Service {
@@ -92,13 +92,13 @@ impl Service {
         let (time, reading) = (self.engine.time(), self.engine.latest_reading());
         for (to, message) in self.engine.outbox().iter() {
             let is_notice = matches!(message, Message::PageUser(_, ToPageUser::WriteNotice { .. }));
-            let can_wait = message.can_wait();
+            let due = message.patience().map(|ticks| beat_after(now, ticks));
             let mut put = |message: &Message| {
                 self.buffer.clear();
                 postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
-                match (is_notice, can_wait) {
+                match (is_notice, due) {
                     (true, _) => self.links.send_notice(*to, &self.buffer),
-                    (_, true) => self.links.send_by(*to, &self.buffer, next_beat(now)),
+                    (_, Some(due)) => self.links.send_by(*to, &self.buffer, due),
                     _ => self.links.send(*to, &self.buffer),
                 }
             };

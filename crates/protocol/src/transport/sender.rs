@@ -88,7 +88,7 @@ impl Sender {
 
     /// The same for a message that need not leave before `due`, unless others do or its packet is half full.
     pub fn push_patiently(&mut self, message: &[u8], room: usize, due: Time) -> usize {
-        let due = if self.stream.is_empty() { Some(due) } else { self.waits_until };
+        let due = if self.stream.is_empty() { Some(due) } else { self.waits_until.map(|it| it.min(due)) };
         let length = self.push(message);
         self.waits_until = due.filter(|_| self.stream.len() < room / 2);
         length

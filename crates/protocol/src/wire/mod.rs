@@ -293,9 +293,13 @@ impl Message {
         )
     }
 
-    /// Whether it may wait for a packet to ride on.
-    pub(crate) fn can_wait(&self) -> bool {
-        matches!(self, Self::Copy(_, ToCopy::Deposit(..)) | Self::LockUser(_, ToLockUser::Deposited(_)))
+    /// The most ticks that it may wait for a packet to ride on. A shard's copies often have one for each other, and other nodes seldom.
+    pub(crate) fn patience(&self) -> Option<u64> {
+        match self {
+            Self::Copy(_, ToCopy::Deposit(..)) => Some(1),
+            Self::LockUser(_, ToLockUser::Deposited(_)) => Some(8),
+            _ => None,
+        }
     }
 
     /// Whether a home must have recovered before it handles this.

@@ -19,8 +19,7 @@ fn scene(chain: [u16; 2], workers_each: u32) -> (Story, LockId, Address) {
     let x = story.page_at(&[6]);
     let lock = story.lock_at(&chain, x);
     story.writes(0, lock, x, 1);
-    story.settle();
-    story.settle();
+    story.world.run_for(Duration::from_millis(250));
     (story, lock, x)
 }
 
@@ -35,6 +34,19 @@ fn a_section_takes_four_hops() {
     for chain in [NEAR, FAR] {
         let (mut story, lock, x) = scene(chain, 1);
         assert_eq!(hops_of(&mut story, |story| story.writes(0, lock, x, 2)), 4);
+    }
+}
+
+#[test]
+fn no_lock_waits_for_the_failure_timeout_of_its_backup_or_of_a_witness() {
+    for dead in [5, 3] {
+        let (mut story, lock, x) = scene(FAR, 1);
+        let epoch = story.world.epoch();
+        story.crash(dead);
+        for (value, worker) in (2..).zip([0, 6, 0, 6]) {
+            story.writes(worker, lock, x, value);
+        }
+        assert_eq!(story.world.epoch(), epoch);
     }
 }
 
