@@ -177,7 +177,7 @@ fn quiet_cost(machines: u16) -> Cost {
 
 #[test]
 fn a_quiet_lock_takes_four_hops_and_no_more_bytes_among_more_nodes() {
-    let [few, many] = [16, 256].map(|machines| quiet_cost(machines));
+    let [few, many] = [16, 256].map(quiet_cost);
     assert!(few.round_trips <= 2.0 && few.packets <= 5.2 && few.bytes <= 1420.0, "{few:.2?}");
     assert!(many.round_trips <= 2.1 && many.bytes <= few.bytes * 1.15, "{many:.2?}, against {few:.2?}");
 }
