@@ -39,7 +39,7 @@ def choose(folder, words, ranks):
 
 def judge(case, arguments, expected):
     began = time.monotonic()
-    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
+    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1", "LOCKCLOCK_ON_FAILURE": "stop"}
     with tempfile.TemporaryFile() as log:
         streams = dict(stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         script = subprocess.Popen([case / "run", *arguments], env=environment, start_new_session=True, **streams)

@@ -139,8 +139,11 @@ impl Running {
         let status = poll(|| self.child.try_wait().unwrap().filter(|_| self.has_closed_output()));
         let Some(status) = status else { self.give_up("the process hangs") };
         let (stdout, stderr) = (self.stdout(), self.stderr());
-        // Each plain build's job says this, so it is no remark on the program.
-        let is_expected = |line: &str| crate::builds_are_plain() && line.contains("so the job is strict");
+        // Each plain build's job says the first, and any job that is slow enough may say the second.
+        let is_expected = |line: &str| {
+            crate::builds_are_plain() && line.contains("so the job is strict")
+                || line.starts_with("lockclock: no checkpoint can be taken for now")
+        };
         let stderr = stderr.split_inclusive('\n').filter(|line| !is_expected(line)).collect();
         Finished { status, stdout, stderr }
     }

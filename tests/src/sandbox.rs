@@ -11,6 +11,8 @@ use std::{fs, thread};
 
 /// The user and group `nobody`.
 const NOBODY: u32 = 65534;
+/// Gives a mode to the jobs that name none.
+const MODE_VARIABLE: &str = "LOCKCLOCK_ON_FAILURE";
 
 /// Whether `source` is listed as one whose `volatile` only forces plain accesses.
 fn has_plain_volatile(source: &Path) -> bool {
@@ -177,7 +179,10 @@ impl Sandbox {
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
         command.current_dir(self.0.path()).env("HOME", self.0.path()).env_remove("LD_LIBRARY_PATH");
-        command.env("PATH", search_path()).stdin(Stdio::null());
+        command.env("PATH", search_path()).stdin(Stdio::null()).env_remove(MODE_VARIABLE);
+        if !crate::setting::has_default_mode() {
+            command.env(MODE_VARIABLE, "stop");
+        }
         if rustix::process::geteuid().is_root() {
             command.uid(NOBODY).gid(NOBODY);
         }

@@ -14,6 +14,13 @@ pub fn builds_are_plain() -> bool {
     env::current_exe().unwrap().file_name().unwrap().to_string_lossy().starts_with("plain_")
 }
 
+/// Whether this suite's jobs that name no mode get the product's default. In the others they get `stop`, which costs less.
+pub(crate) fn has_default_mode() -> bool {
+    let binary = env::current_exe().unwrap();
+    let suite = binary.file_name().unwrap().to_str().unwrap().split('-').next();
+    ["threads", "openmp", "libraries", "python", "fleet"].map(Some).contains(&suite)
+}
+
 /// The first seed of a random test: `TEST_SEED`, which `make test` derives from the code and `make soak` draws afresh.
 pub fn seed() -> u64 {
     let seed = env::var("TEST_SEED").map_or(0, |it| it.parse().expect("TEST_SEED is a number"));

@@ -47,9 +47,11 @@ fn main() -> ExitCode {
     hunt.args(["bugs", "--threads", "4"]);
     let mut boot = Command::new("tests/kernels/run");
     boot.arg(built().join("lockclock"));
+    let mut independent = Command::new("tests/independent/run.py");
+    independent.env("LOCKCLOCK_ON_FAILURE", "stop");
     let mut trials = vec![
         trial("kernels::imaging_on_linux_6_1", boot),
-        trial("independent_check", Command::new("tests/independent/run.py")),
+        trial("independent_check", independent),
         trial("planted_bugs_are_caught", hunt),
     ];
     trials.extend(cases("privileged").chain(cases("known_bugs")));

@@ -357,7 +357,8 @@ fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
     }
     program.run("", "abrupt").success();
     assert_eq!(fs::read(program.sandbox.path("mapped.bin")).unwrap()[0], b'X');
-    program.is_stopped("out-of-reach", "renamed");
+    assert!(program.run("--on-failure stop", "out-of-reach").failure().contains("renamed"));
+    program.compare("", "out-of-reach").success();
 }
 
 #[test]
@@ -593,7 +594,10 @@ fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
 #[test]
 fn a_machine_that_dies_with_the_only_copy_of_a_page_ends_the_job_at_once() {
     let sandbox = Program::new("orphaned_page.c").sandbox;
-    let options = format!("--nodes 4 --count-main --failure-timeout 2s --name {}", sandbox.job_name());
+    let options = format!(
+        "--nodes 4 --count-main --on-failure stop --failure-timeout 2s --name {}",
+        sandbox.job_name()
+    );
     let job = sandbox.start(&format!("run {options} -- ./orphaned_page"));
     let node = eventually("the thread's process to be gone", || {
         let node = &sandbox.status()?["nodes"][1];

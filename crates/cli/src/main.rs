@@ -35,9 +35,9 @@ static VERSION: LazyLock<String> =
 /// Runs an unmodified POSIX threads program with its threads on many machines, or a program of ranks that
 /// share named regions. Writes made under a mutex travel with it. Nothing needs root.
 ///
-/// By default those writes are on two machines before the unlock returns, but the job ends if it loses a
-/// worker. With --on-failure continue the other workers go on, with every saved write. With --on-failure
-/// restart an unlock waits for no copy, and the whole job goes back to a checkpoint.
+/// By default a threads program that loses a machine goes back to a checkpoint, and an unlock waits for no copy.
+/// With --on-failure stop, the default for ranks, those writes are on two machines before the unlock returns, but
+/// the job ends if it loses a worker. With --on-failure continue the other workers go on, with every saved write.
 #[derive(Parser)]
 #[command(name = "lockclock", version = VERSION.as_str(), max_term_width = 110, after_long_help = EXAMPLES)]
 struct Cli {

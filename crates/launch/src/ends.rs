@@ -29,8 +29,12 @@ pub struct Ends {
     pub piped_file: Option<PipedFile>,
     /// How its own output is, if that is a file.
     pub output_shape: Option<Shape>,
+    /// The number under which an emulated machine's warden has that too, if it may lend it to a worker.
+    pub heads_output: Option<std::os::fd::RawFd>,
     /// Its errors go to a file.
     pub errors_are_file: bool,
+    /// They go where its output does.
+    pub is_one_place: bool,
     /// That file was not open for appending, as after the shell's `>`, or it is hidden behind an `srun`.
     pub is_emptied: bool,
     /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
@@ -74,7 +78,9 @@ impl Ends {
             is_indirect,
             piped_file: sources.filter(|_| is_indirect && adjourns).find_map(PipedFile::after),
             output_shape: Shape::own(),
+            heads_output: None,
             errors_are_file: errors_are_file(),
+            is_one_place: super::shape::is_one_place(),
             is_emptied: appends.map_or(is_slurms && printer.is_none(), |appends| !appends),
             input: InputFile::own(),
             is_write_only: super::stdin::is_write_only(),

@@ -22,6 +22,8 @@ pub const MAX_RANKS: i64 = 1 << 14;
 const MAX_MEMORY: u64 = 32 << 40;
 /// Below this, the scheduler's own delays would look like failures.
 const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The default failure timeout of a job that a failure ends.
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Where and how to run a job.
 #[derive(Args, Clone, Debug)]
@@ -75,15 +77,22 @@ pub struct RunOptions {
     /// to order their stores
     #[arg(long, value_enum, default_value_t = Races::Stop, overrides_with = "races")]
     pub races: Races,
-    /// What a worker's death does to the job
-    #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
-    pub on_failure: OnFailure,
+    /// What a worker's death does to the job [default: restart for as long as the job can go back; stop for ranks]
+    #[arg(
+        long,
+        value_enum,
+        overrides_with = "on_failure",
+        env = "LOCKCLOCK_ON_FAILURE",
+        hide_env_values = true
+    )]
+    pub on_failure: Option<OnFailure>,
     /// Keep no second copies, and let an unlock return at once; any machine's death then ends the job
     // A section then waits for no round trip. Off, since promise 1 is the default; use it for a job that is short
     // enough to run again (journal 110).
     #[arg(long)]
     pub run_ahead: bool,
-    /// Silence after which a machine is given up [default: 1s with continue, 5s with restart, 60s with stop]
+    /// Silence after which a machine is given up [default: 1s with continue, 5s with restart, 60s with stop; with no
+    /// mode named, 5s while the job can go back and otherwise 60s]
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     pub failure_timeout: Option<Duration>,
     /// With restart: the time between checkpoints [default: so that they cost about 3%]
@@ -102,9 +111,9 @@ pub struct RunOptions {
     /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth; more with restart or continue]
     #[arg(long, value_name = "SIZE", value_parser = parse_size_or_zero)]
     pub keep_free: Option<u64>,
-    /// Machines that hold each saved write; with restart, each checkpoint
-    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
-    pub copies: u8,
+    /// Machines that hold each saved write; with restart, each checkpoint [default: 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..))]
+    pub copies: Option<u8>,
     /// Saved also means on disk, in one folder of DIR for each node; with restart, checkpoints go there
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
@@ -219,6 +228,28 @@ pub fn policy(is_strict: bool, trusted: &[String]) -> Policy {
 }
 
 impl RunOptions {
+    /// The mode that has been named, or else `restart` for threads, unless another option rules that out.
+    pub fn on_failure(&self) -> OnFailure {
+        let stops = self.ranks.is_some() || self.run_ahead || self.random_addresses;
+        self.on_failure.unwrap_or(if stops { OnFailure::Stop } else { OnFailure::Restart })
+    }
+
+    /// Whether the job restarts only by default, so that it would rather give up going back than be held up or stopped by that.
+    pub fn is_best_effort(&self) -> bool {
+        self.on_failure.is_none() && self.data.is_none()
+    }
+
+    /// For how long a job that restarts waits for a silent machine while it cannot go back, if that is longer than usual.
+    pub fn patience(&self) -> Option<Duration> {
+        (self.is_best_effort() && self.failure_timeout.is_none()).then_some(STOP_TIMEOUT)
+    }
+
+    /// How many machines hold each saved write or checkpoint.
+    pub fn copies(&self, machines: usize) -> u8 {
+        let is_alone = machines == 1 && self.on_failure.is_none() && self.ranks.is_none();
+        self.copies.unwrap_or(if is_alone { 1 } else { 2 })
+    }
+
     /// Whether a summary is to be shown at exit.
     pub fn wants_summary(&self) -> bool {
         self.summary || (!self.quiet && std::io::stderr().is_terminal())
@@ -244,7 +275,7 @@ impl RunOptions {
     }
 
     fn check_restart(&self) -> anyhow::Result<()> {
-        let restarts = self.on_failure == OnFailure::Restart;
+        let restarts = self.on_failure() == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
         ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
         ensure!(restarts || self.print_from.is_none(), "--print-from needs --on-failure restart");
@@ -258,10 +289,10 @@ impl RunOptions {
     /// Refuses the combinations of options that belong to none of the regimes.
     fn regime(&self) -> anyhow::Result<Regime> {
         ensure!(
-            !(self.repair && matches!(self.on_failure, OnFailure::Restart)),
+            !(self.repair && matches!(self.on_failure(), OnFailure::Restart)),
             "--repair is for the regions of ranks, and not for the checkpoints of --on-failure restart"
         );
-        let on_failure = match self.on_failure {
+        let on_failure = match self.on_failure() {
             OnFailure::Stop => job::OnFailure::Stop,
             OnFailure::Continue => job::OnFailure::Continue,
             // A death ends the incarnation that it happens in, and `--data` is only for checkpoints.
@@ -292,24 +323,24 @@ impl RunOptions {
 
     /// The settings of a job on this many machines.
     pub fn job(&self, machines: usize) -> anyhow::Result<Job> {
-        let patience = match self.on_failure {
-            OnFailure::Stop => Duration::from_secs(60),
+        let patience = match self.on_failure() {
+            OnFailure::Stop => STOP_TIMEOUT,
             OnFailure::Continue => Duration::from_secs(1),
             OnFailure::Restart => Duration::from_secs(5),
         };
         self.check_restart()?;
         ensure!(
-            !self.strict || self.ranks.is_none() && self.on_failure != OnFailure::Continue,
+            !self.strict || self.ranks.is_none() && self.on_failure() != OnFailure::Continue,
             "--strict cannot go with --ranks or --on-failure continue, whose code must be marked or trusted; leave it out"
         );
         let failure_timeout = self.failure_timeout.unwrap_or(patience);
+        let copies = self.copies(machines);
         let slots = machines * usize::from(self.nodes_per_host);
         ensure!(slots <= MAX_SLOTS, "a job has at most {MAX_SLOTS} nodes, and this one would have {slots}");
         ensure!(
-            machines >= usize::from(self.copies) || (self.run_ahead && self.on_failure == OnFailure::Stop),
+            machines >= usize::from(copies) || (self.run_ahead && self.on_failure() == OnFailure::Stop),
             "{copies} copies of each write need {copies} machines, and the job has {machines}; \
-             add machines, or use --copies {machines}",
-            copies = self.copies
+             add machines, or use --copies {machines}"
         );
         ensure!(self.memory <= MAX_MEMORY, "--memory can be at most {}T", MAX_MEMORY >> 40);
         ensure!(
@@ -321,7 +352,7 @@ impl RunOptions {
             nodes_per_host: self.nodes_per_host,
             workers_per_node: self.workers_per_node.unwrap_or(NonZeroU16::MIN),
             count_main: self.count_main,
-            copies: self.copies,
+            copies,
             mode: self.ranks.map_or(Mode::Threads, Mode::Ranks),
             consistency: self.consistency(),
             regime: self.regime()?,

@@ -34,6 +34,10 @@ pub struct Checkpoints {
     /// Whether to resume from before a signal, and from which byte of the output.
     pub wants_earlier: bool,
     pub print_from: Option<u64>,
+    /// As in [`RunOptions::is_best_effort`].
+    pub is_best_effort: bool,
+    /// As in [`RunOptions::patience`], or else the failure timeout.
+    pub patience: Duration,
 }
 
 /// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
@@ -127,19 +131,22 @@ impl Setting {
             ))
         );
         ensure!(
-            !options.random_addresses || options.on_failure != OnFailure::Restart,
+            !options.random_addresses || options.on_failure() != OnFailure::Restart,
             BadOption(anyhow!(
                 "--random-addresses cannot go with --on-failure restart, which brings workers back at their old addresses"
             ))
         );
+        let copies = job.copies;
         let link = options.link.map(|speed| EmulatedNetwork::create(speed, job.machines));
         Ok(Self {
             name,
-            checkpoints: (options.on_failure == OnFailure::Restart).then_some(Checkpoints {
+            checkpoints: (options.on_failure() == OnFailure::Restart).then_some(Checkpoints {
                 every: options.checkpoint_every,
                 reruns_children: options.rerun_children,
                 wants_earlier: options.resume == Some(Resume::BeforeSignal),
                 print_from: options.print_from,
+                is_best_effort: options.is_best_effort(),
+                patience: options.patience().unwrap_or(job.failure_timeout),
             }),
             tags_output: options.tag_output,
             is_remote: matches!(cluster.role, Role::Head | Role::Task(_)),
@@ -168,11 +175,21 @@ impl Setting {
             busy_nodes: options.busy_nodes,
             random_addresses: options.random_addresses,
             keep_free: options.keep_free,
-            checkpoint_copies: if options.on_failure == OnFailure::Restart { options.copies } else { 0 },
+            checkpoint_copies: if options.on_failure() == OnFailure::Restart { copies } else { 0 },
             trace: options.trace.is_some(),
             profile: options.profile,
             data,
         })
+    }
+
+    /// Whether the job restarts only for as long as that holds nothing up.
+    pub fn is_best_effort(&self) -> bool {
+        self.checkpoints.is_some_and(|it| it.is_best_effort)
+    }
+
+    /// The longest that a machine may be silent and stay in the job.
+    pub fn patience(&self) -> Duration {
+        self.checkpoints.map_or(self.job.failure_timeout, |it| it.patience)
     }
 
     /// Whether each machine has a launcher of its own.
@@ -199,8 +216,15 @@ impl Setting {
         let offset =
             ((usize::from(u16::from_le_bytes([dice[0], dice[1]])) + shift) % FIRST_PORTS.len()) as u16;
         let port = self.port.unwrap_or(FIRST_PORTS.start + offset);
-        let options =
-            (&self.job, self.fill_cores, self.data.is_some(), &self.program[1..], self.salt, self.turn);
+        let options = (
+            &self.job,
+            self.fill_cores,
+            self.data.is_some(),
+            &self.program[1..],
+            self.salt,
+            self.turn,
+            self.is_best_effort(),
+        );
         Ok(Plan {
             job: self.job.clone(),
             policy: self.policy.clone(),
@@ -222,6 +246,7 @@ impl Setting {
             random_addresses: self.random_addresses,
             keep_free: self.keep_free,
             checkpoint_copies: self.checkpoint_copies,
+            is_best_effort: self.is_best_effort(),
             apart: self.is_apart(),
             trace: self.trace,
             profile: self.profile,
@@ -333,7 +358,7 @@ impl Setting {
         Ok(Self {
             cluster: Cluster { hosts, role: Role::Member(place as u16) },
             replacements: Replacements::default(),
-            job: incarnation.job(&self.job),
+            job: Job { failure_timeout: self.patience(), ..incarnation.job(&self.job) },
             incarnation: Some((incarnation.number, addresses)),
             data: None,
             ..self.clone()

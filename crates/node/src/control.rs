@@ -44,6 +44,8 @@ pub enum Order {
     GiveUp(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
+    /// Whether to leave room for checkpoints.
+    SetMemoryAside(bool),
     /// Pass this on to `main`, or to each rank.
     Signal(UserSignal),
     /// For the first node of a launcher that is apart: tell the other machines of this signal.
@@ -66,6 +68,8 @@ pub enum Notice {
     Joined,
     /// Its machine [is undersized](crate::plan::Plan::is_undersized), and has run out of memory.
     Exhausted,
+    /// The program needs the memory that checkpoints have on its machine. It says so again and again.
+    Crowded,
     /// A worker's process runs.
     Started {
         /// Which worker.

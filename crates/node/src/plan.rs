@@ -46,6 +46,8 @@ pub struct Plan {
     pub keep_free: Option<u64>,
     /// The machines that hold each part of a checkpoint, or 0 if the job takes none.
     pub checkpoint_copies: u8,
+    /// Whether those are given up if the program needs their memory.
+    pub is_best_effort: bool,
     /// Whether the job can go on without this machine if its memory runs out. The launcher is then told, and not the other nodes.
     pub is_undersized: bool,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.

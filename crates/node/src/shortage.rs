@@ -26,6 +26,8 @@ const CHECKPOINTS_SHARE: u64 = 4;
 /// The job ends when less than one part in this many is free, but not while so many bytes are.
 const FATAL_SHARE: u64 = 32;
 const FATAL_BYTES: u64 = 512 << 20;
+/// A job that has named no mode gives its checkpoints up first, when less than one part in this many is free.
+const CROWDED_SHARE: u64 = 20;
 /// With `continue` or `restart` it ends only if it may have at least one part in this many of what is used there.
 const BLAMED_SHARE: u64 = 2;
 const GROUPS: &str = "/sys/fs/cgroup";
@@ -35,7 +37,10 @@ pub struct Gauge {
     keep_free: Option<u64>,
     /// How many times the job keeps what its program has written, in its nodes and in its wardens.
     copies: u8,
-    checkpoint_copies: u8,
+    pub(crate) checkpoint_copies: u8,
+    is_best_effort: bool,
+    /// Whether the last look has found that checkpoints must make way.
+    pub(crate) is_crowded: bool,
     /// Where a node's image is.
     image: PathBuf,
     outlives_workers: bool,
@@ -62,6 +67,8 @@ impl Gauge {
             keep_free: None,
             copies: 1,
             checkpoint_copies: 0,
+            is_best_effort: false,
+            is_crowded: false,
             image: PathBuf::new(),
             outlives_workers: false,
             nodes_per_host: 1,
@@ -73,7 +80,7 @@ impl Gauge {
 
     /// A node's.
     pub fn of_node(plan: &Plan, image: &Path) -> Self {
-        let Plan { keep_free, checkpoint_copies, .. } = *plan;
+        let Plan { keep_free, checkpoint_copies, is_best_effort, .. } = *plan;
         let copies = if plan.job.runs_ahead() { 1 } else { plan.job.copies };
         let is_posed = plan.addresses.iter().all(|it| it.ip().is_loopback());
         let sharing = if is_posed { plan.job.slots() } else { plan.job.nodes_per_host };
@@ -82,6 +89,7 @@ impl Gauge {
             keep_free,
             copies,
             checkpoint_copies,
+            is_best_effort,
             image: image.into(),
             outlives_workers: plan.job.outlives_workers(),
             nodes_per_host: plan.job.nodes_per_host.into(),
@@ -100,7 +108,11 @@ impl Gauge {
         let lasts = Duration::from_secs_f64(free.saturating_sub(margin) as f64 / FASTEST_FILL);
         self.due = now + lasts.clamp(GAP, LONGEST_GAP);
         let fatal = (size / FATAL_SHARE).min(FATAL_BYTES).min(margin / 2);
-        if free < fatal && free + free_swap() < fatal && !self.is_blameless(size - free) {
+        self.is_crowded = self.is_best_effort
+            && self.checkpoint_copies > 0
+            && free < fatal.max((size / CROWDED_SHARE).min(margin / 2))
+            && !self.is_blameless(size - free);
+        if !self.is_crowded && free < fatal && free + free_swap() < fatal && !self.is_blameless(size - free) {
             let capacity =
                 (size - size / CHECKPOINTS_SHARE) / u64::from(self.copies + self.checkpoint_copies);
             return Some(Shortage::Fatal { capacity: NonZeroU64::new(capacity)? });

@@ -444,6 +444,14 @@ pub enum Bug {
     NewcomerLeftIdle,
     /// A starved machine is drained, though all the others are starved too.
     AnyStarvedMachineBlamed,
+    /// Or though they go on at their own pace.
+    StragglerBlamedThoughNobodyWaits,
+    /// A job that has named no mode shows output from which it can still go back.
+    OutputFlowsUnbarred,
+    /// After it has dropped its checkpoint, the next lacks the pages that have not changed.
+    DroppedPagesForgotten,
+    /// It gives a silent machine up after the short timeout, though it cannot go back.
+    BarredJobIsImpatient,
     /// A machine that is much smaller than the others ends the job when its memory runs out.
     SmallMachineEndsJob,
     /// A job goes back to its start, though it has changed files.

@@ -113,7 +113,7 @@ impl Display for Job {
             out.write_str(" --count-main")?;
         }
         out.write_str(match self.mode {
-            Mode::Stop => "",
+            Mode::Stop => " --on-failure stop",
             Mode::RunAhead => " --run-ahead",
             Mode::Restart => " --on-failure restart",
             Mode::Continue => " --on-failure continue",

@@ -29,7 +29,7 @@ fn a_successor_is_chosen_in_a_few_messages_for_each_machine() {
         }
         for machine in living {
             let warden = &mut wardens[usize::from(machine)];
-            if warden.current().is_some_and(|it| it.number == 0) && warden.must_stop(now) {
+            if warden.current().is_some_and(|it| it.number == 0) && warden.must_stop(false, now) {
                 warden.vote(None, start(), now);
             }
             let beats = warden.poll_beats(now);

@@ -181,6 +181,8 @@ pub enum FromWorker {
     Paused(Standing),
     /// To prepare, it would copy so many bytes of a file into its memory. Answered by [`ToWorker::Room`].
     AskRoom(u64),
+    /// It wants the output's own file. Answered by [`ToWorker::Lent`], or else as a [`Self::Gather`] is, and then it gets none.
+    BorrowOutput,
     /// Its memory may now be read.
     Prepared(Preparation),
     /// This thread is about to run the program, once it is told to go. If the worker has been brought back, it holds
@@ -261,6 +263,8 @@ pub enum ToWorker {
     Prepare,
     /// Whether it may.
     Room(bool),
+    /// A descriptor follows.
+    Lent,
     /// Become the process of a checkpoint. The bytes of its mappings' runs follow, in order.
     Become(Blueprint),
 }

@@ -36,13 +36,16 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{Agreement, unshown};
 use lockclock_sys::descendants::{adopt_orphans, children};
 use lockclock_sys::warden::receive;
+use rustix::io::FdFlags;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStderr, ChildStdout, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -296,7 +299,7 @@ impl<'a> Head<'a> {
         let Some(&awaited) = self.members.iter().find(is_awaited) else {
             return Ok(quiet > CLOSING_PATIENCE);
         };
-        let is_late = quiet > ssh::patience(self.setting.job.failure_timeout);
+        let is_late = quiet > ssh::patience(self.setting.patience());
         if is_late {
             say(format_args!("{} was lost as the job ended, with any last errors", self.host(awaited)));
         }
@@ -345,7 +348,11 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Output(..)) if self.is_stalled => {}
             Event::Up(_, Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, self.shown);
-                match write_output_in_steps(rest, drop, || self.has_sigterm.load(Relaxed)) {
+                let written = match self.setting.is_best_effort() {
+                    true => nodes::backlog::write_or_keep(rest, drop),
+                    false => write_output_in_steps(rest, drop, || self.has_sigterm.load(Relaxed)),
+                };
+                match written {
                     Ok(()) => {}
                     Err(Cut::Stalled(count)) => {
                         self.is_stalled = true;
@@ -384,6 +391,10 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Beat | Up::Stage(..) | Up::Errors(_)) => {}
             Event::Up(machine, Up::Leaving) => _ = self.changes.leaving.insert(machine),
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
+            Event::Up(machine, Up::WantsInput(offset)) => {
+                let wardens = self.wardens.clone();
+                threads::spawn(move || wardens.tell(machine, Down::MoreInput(input::read_beyond(offset))));
+            }
             Event::Up(machine, Up::HasChildren) => _ = self.parents.insert(machine),
             Event::Up(_, Up::Left(_)) => unreachable!("it comes as an event of its own"),
             Event::Left(machine, sequel) => {
@@ -555,7 +566,17 @@ fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
     }
     let mut command = Command::new(env::current_exe()?);
     command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
+    if let Some(output) = setting.ends.heads_output {
+        // SAFETY: between fork and exec it only makes a system call.
+        unsafe { command.pre_exec(move || pass_on(output, FdFlags::empty())) };
+    }
     command.spawn().context("cannot start a machine's warden; check `ulimit -u` and `ulimit -n`")
+}
+
+/// Says whether programs that this process starts inherit its second descriptor of the head's output.
+fn pass_on(output: RawFd, flags: FdFlags) -> io::Result<()> {
+    // SAFETY: it stays open for as long as the job runs.
+    Ok(rustix::io::fcntl_setfd(unsafe { BorrowedFd::borrow_raw(output) }, flags)?)
 }
 
 /// Is a warden for the head at the other end of standard input and output.
@@ -563,6 +584,7 @@ pub fn serve() -> anyhow::Result<u8> {
     io::stdout().write_all(GREETING.as_bytes())?;
     let Start { setting, surroundings } =
         receive(io::stdin()).context("a warden is started by `lockclock run`")?;
+    setting.ends.heads_output.map(|it| pass_on(it, FdFlags::CLOEXEC)).transpose()?;
     signals::start(setting.data.is_some());
     signals::follow_head();
     let environment = surroundings.enter()?;

@@ -537,6 +537,10 @@ impl Host for Machine {
         lockclock_launch::heap::trim();
     }
 
+    fn set_memory_aside(&self, is_so: bool) {
+        self.nodes().set_memory_aside(is_so);
+    }
+
     fn check_workers(&self, heritage: &Heritage, shares: &[Arc<Share>]) -> Result<(), Failure> {
         let logged = BTreeSet::from_iter(heritage.undo.places().into_iter().map(|it| it.path));
         let stays = |path: &std::ffi::OsStr| {
@@ -703,6 +707,9 @@ impl Host for Machine {
 
     async fn pause(&mut self) -> Result<Census, Failure> {
         self.paused_at = Some(SystemTime::now());
+        if self.term.with(|state| state.run.workers.feed.has_overflowed)? {
+            return Err(Failure::Obstacle(format!("the program {}", super::input::HAS_OVERFLOWED)));
+        }
         if self.term.with(|state| state.run.workers.is_ending)? {
             return Err(Failure::Obstacle(restart::HAS_ENDED.into()));
         }

@@ -6,26 +6,39 @@ use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use lockclock_launch::ends::InputFile;
 use lockclock_launch::stdin::{self, Appetite};
 use lockclock_launch::threads;
-use lockclock_protocol::restart::{Driver, Note, Over, Rest, Source};
+use lockclock_protocol::restart::{Driver, Note, Over, Record, Rest, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
+use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
 use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// The most that is kept. A program that wants more is stopped.
+/// The most that is kept. A program that wants more is stopped, unless its job can give up going back.
 const MAX_BYTES: usize = 256 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
 /// How often a warden looks whether the program has taken the first piece, after which its head reads on.
 const USE_POLL: Duration = Duration::from_millis(20);
 const IS_LOST: &str = "the rest of standard input was lost with the first machine";
+/// This follows "the program".
+pub const HAS_OVERFLOWED: &str = "has read more standard input than is kept";
+
+/// How far this process has read its input, once it has read all that is kept.
+static BEYOND: Mutex<Option<usize>> = Mutex::new(None);
+
+fn too_long() -> String {
+    format!(
+        "a job that restarts keeps {} MB of standard input; redirect it from a file that every machine has",
+        MAX_BYTES >> 20
+    )
+}
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 ///
@@ -73,22 +86,45 @@ fn read_on(appetite: Appetite, take: impl Fn(usize, &[u8], Rest) + Send + 'stati
         let rest = loop {
             match stdin::read(&mut buffer, appetite) {
                 Ok(0) => break Rest::Nothing,
-                Ok(_) if offset >= MAX_BYTES => {
-                    break Rest::Unreadable(format!(
-                        "a job that restarts keeps {} MB of standard input; redirect it from a file that every \
-                         machine has",
-                        MAX_BYTES >> 20
-                    ));
-                }
                 Ok(count) => {
                     take(offset, &buffer[..count], Rest::Awaited);
                     offset += count;
+                    if offset > MAX_BYTES {
+                        *BEYOND.lock().expect("a panic aborts") = Some(offset);
+                        break Rest::Unkept;
+                    }
                 }
                 Err(error) => break Rest::Unreadable(format!("cannot read standard input: {error}")),
             }
         };
         take(offset, &[], rest);
     });
+}
+
+/// The piece of this process's input that begins at `offset`, beyond what is kept. It is empty at the end, and can be had only once.
+pub fn read_beyond(offset: usize) -> Result<ByteBuf, String> {
+    let mut beyond = BEYOND.lock().expect("a panic aborts");
+    let (next, mut piece) =
+        (beyond.as_mut().filter(|it| **it == offset).ok_or(IS_LOST)?, vec![0; PIECE_BYTES]);
+    let count =
+        stdin::read(&mut piece, Appetite::Eager).map_err(|it| format!("cannot read standard input: {it}"))?;
+    piece.truncate(count);
+    *next += count;
+    Ok(piece.into())
+}
+
+/// To be told as `main` begins to read. If nothing is there, whoever writes the input may be waiting for the job's output.
+pub fn note_reading(term: &Term) -> Result<(), Over> {
+    let (setting, ends) = (&term.warden.setting, &term.warden.setting.ends);
+    let may_converse = setting.is_best_effort() && !ends.is_terminal && ends.output_file.is_none();
+    term.with(|state| {
+        let (feed, input) = (&mut state.run.workers.feed, &state.logic.input);
+        feed.is_starving = true;
+        state.logic.run.awaits_input |= may_converse
+            && feed.pipe.is_some()
+            && *input.rest() == Rest::Awaited
+            && feed.read() >= input.bytes().len();
+    })
 }
 
 /// Takes the standard input of this warden's command for the job's.
@@ -143,7 +179,12 @@ pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
         return Ok(File::create("/dev/null")?.into());
     }
     let Some(input) = file_of_job(term) else { return Ok(pipe(term, position)?.into()) };
-    let mut file = input.open().map_or_else(|| copy(term), Ok)?;
+    let mut file = match input.open() {
+        None if input.length > MAX_BYTES as u64 && term.warden.setting.is_best_effort() => {
+            return Ok(pipe(term, position.max(input.start as usize))?.into());
+        }
+        file => file.map_or_else(|| copy(term), Ok)?,
+    };
     file.seek(SeekFrom::Start(input.start))?;
     let shared = file.try_clone()?;
     // If the incarnation is over, nobody will ask.
@@ -180,6 +221,7 @@ fn copy(term: &Term) -> io::Result<File> {
         Rest::Awaited if is_cut_off(term) => Some(Err(io::Error::other(IS_LOST))),
         Rest::Awaited => None,
         Rest::Nothing => Some(file.write_all(state.logic.input.bytes())),
+        Rest::Unkept => Some(Err(io::Error::other(too_long()))),
         Rest::Unreadable(reason) => Some(Err(io::Error::other(reason.clone()))),
     });
     written.unwrap_or(Ok(()))?;
@@ -194,7 +236,7 @@ fn is_cut_off(term: &Term) -> bool {
 fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
     let (reader, writer) = io::pipe()?;
     rustix::io::ioctl_fionbio(&writer, true)?;
-    let feed = Feed { position, is_starving: false, pipe: Some(reader.try_clone()?), file: None };
+    let feed = Feed { position, pipe: Some(reader.try_clone()?), ..Feed::default() };
     let _ = term.with(|state| state.run.workers.feed = feed);
     let term = term.clone();
     threads::spawn(move || {
@@ -228,12 +270,16 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
         if term.wait_for(if is_first_unread { USE_POLL } else { LOSS_PATIENCE }, has_more)?.is_none() {
             match term.with(|state| state.logic.input.rest().clone())? {
                 _ if is_first_unread => continue,
+                Rest::Unkept if (was_starving || has_taken_all) && term.warden.setting.is_best_effort() => {
+                    return overflow(term, pipe);
+                }
+                Rest::Unkept if was_starving || has_taken_all => return Err(term.stop(too_long())),
                 Rest::Unreadable(reason) if was_starving || has_taken_all => return Err(term.stop(reason)),
                 _ if was_starving && is_cut_off(term) => return Err(term.stop(IS_LOST.into())),
                 _ => continue,
             }
         }
-        let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
+        await_room(pipe);
         let is_at_end = term.with(|state| {
             let (input, feed) = (&state.logic.input, &mut state.run.workers.feed);
             let rest = input.bytes().get(feed.position..).unwrap_or_default();
@@ -245,4 +291,42 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             return Ok(());
         }
     }
+}
+
+/// Gives up going back for good, and passes the rest of the input on as `main` takes it.
+fn overflow(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
+    // A checkpoint that has begun would forget the record.
+    term.wait(|state| {
+        state.run.workers.feed.has_overflowed = true;
+        (!state.run.workers.is_pausing).then_some(())
+    })?;
+    super::logging::record(term, |_| vec![Record::Irreversible(HAS_OVERFLOWED.into())])?;
+    loop {
+        let offset = term.with(|state| state.run.workers.feed.position)?;
+        let piece = match term.warden.streams {
+            Streams::Own => read_beyond(offset),
+            Streams::Heads => {
+                tell(&Up::WantsInput(offset));
+                term.wait(|state| state.run.workers.feed.more.take())?
+            }
+        };
+        let piece = piece.map_err(|why| term.stop(why))?;
+        if piece.is_empty() {
+            return Ok(());
+        }
+        let mut rest = &piece[..];
+        while !rest.is_empty() {
+            await_room(pipe);
+            term.with(|state| {
+                let count = rustix::io::write(pipe, rest).unwrap_or(0);
+                state.run.workers.feed.position += count;
+                rest = &rest[count..];
+            })?;
+        }
+    }
+}
+
+/// It may return too soon, as after an error.
+fn await_room(pipe: &PipeWriter) {
+    let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
 }

@@ -59,6 +59,7 @@ mod watcher;
 mod workers;
 mod writes;
 
+use anyhow::Context;
 pub use keepers::note_last_length;
 use lockclock_launch::cluster::Role;
 use lockclock_launch::event::Interrupted;
@@ -72,6 +73,7 @@ use lockclock_protocol::job::Ending;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use network::{Message, Network};
 use std::ops::ControlFlow;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, mpsc};
 
 /// Runs a job that restarts.
@@ -81,6 +83,11 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
     if setting.ends.is_slurms {
         relay::find_early();
     }
+    let lends = setting.is_best_effort()
+        && setting.cluster.role == Role::Emulating
+        && setting.ends.output_shape.is_some();
+    let output = lends.then(|| std::io::stdout().as_fd().try_clone_to_owned()).transpose()?;
+    setting.ends.heads_output = output.as_ref().map(AsRawFd::as_raw_fd);
     let has_data = setting.data.is_some();
     let mut races = RaceNames::new(&setting);
     let outcome = match setting.cluster.role {
@@ -94,6 +101,7 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
             outcome
         }
     };
+    lockclock_launch::nodes::backlog::leave().context("cannot leave the rest of the output behind")?;
     let outcome = Outcome { ending: races.named(outcome.ending), ..outcome };
     // With `--data`, it says how to go on.
     let is_obvious = !has_data && signals::cause_of(outcome.ending.status).is_some();

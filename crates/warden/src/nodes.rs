@@ -151,6 +151,11 @@ impl Running {
         })
     }
 
+    pub fn set_memory_aside(&self, is_so: bool) {
+        let order = Order::SetMemoryAside(is_so);
+        self.slots().for_each(|slot| Borrowed::with(&self.local, |local| local.insist(slot, &order)));
+    }
+
     /// Returns once all that the workers have written has been passed to the initiator.
     pub fn flush_output(&self) -> Result<(), Over> {
         Borrowed::with(&self.local, |local| local.flush_output());
@@ -191,6 +196,15 @@ fn heed(term: &Term, finding: Finding) -> bool {
             term.with(|state| state.logic.agreement.note_unreached(slots.into_iter().map(member).collect())),
         ),
         Finding::Still(is_so) => drop(term.with(|state| state.logic.run.is_still = is_so)),
+        // The nodes themselves are as patient as the job ever is.
+        Finding::Mute(time) => {
+            let setting = &term.warden.setting;
+            if (setting.job.failure_timeout..setting.patience()).contains(&time)
+                && term.with(|state| state.logic.can_go_back(term.now())).is_ok_and(|can| can)
+            {
+                term.fail(format!("a node on {} went silent", term.host(term.me())));
+            }
+        }
         Finding::Cut(_) if term.incarnation.number == 0 => return false,
         Finding::Cut(cause) => term.fail(cause),
     }
@@ -270,10 +284,9 @@ impl Tap {
             let manifest =
                 state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.due_output().is_empty());
             let end = manifest.map_or(0, |it| it.output_offset + it.due_output().len() as u64);
-            (state.logic.agreement.shown() >= end
-                || state.logic.run.is_output_wanted
-                || state.logic.outlet.is_cut())
-            .then_some(())
+            let run = &state.logic.run;
+            let may_go = state.logic.agreement.shown() >= end || run.is_output_wanted;
+            (may_go && !run.is_output_backed_up() || state.logic.outlet.is_cut()).then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
     }
@@ -333,6 +346,9 @@ impl Sink for Tap {
                 let cause = format!("{} has too little memory for its part", self.setting.host(slot));
                 // If the incarnation is over, the next finds that again.
                 return drop(self.term.with(|state| state.logic.leave_at_once(cause)));
+            }
+            News::Notice(Notice::Crowded) => {
+                return drop(self.term.send(self.term.initiator(), Note::Crowded));
             }
             // Their machines may be cut off from this one alone, which no monitor can see.
             News::Notice(Notice::Snapshot(ref own)) if own.slot == slot => {

@@ -1,14 +1,19 @@
 //! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
 
 use super::keepers::{lacks, own_file};
+use super::logging::record;
 use super::run::Phase;
 use super::state::Term;
+use super::streams::Streams;
 use lockclock_launch::terminal::say;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Destination, Driver, Gathering, Heritage, Manifest, Over};
-use lockclock_sys::warden::Occasion;
+use lockclock_protocol::restart::{Destination, Driver, Gathering, Heritage, Manifest, Over, Record};
+use lockclock_sys::descriptor::send_file;
+use lockclock_sys::warden::{self, Occasion, ToWorker, encode};
 use std::ffi::{OsStr, OsString};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
 
 /// The name of the file that takes the job's output, and its device and inode, if this machine has one of that name.
 pub fn identity(term: &Term) -> Result<Option<(OsString, [u64; 2])>, Over> {
@@ -40,6 +45,30 @@ pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<Optio
         let held = answer(&state.logic).or(state.logic.run.ending.as_ref().map(|_| 0));
         (held.is_some() || !is_running).then_some(held)
     })
+}
+
+/// Gives a worker the file that takes this machine's output, if the job would rather give up going back than stop for a spool's limits.
+/// Under `--rerun-children`, which `stop` does not take, it would not.
+pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Over> {
+    let (setting, answer) = (&term.warden.setting, |it| warden::send(socket, &encode(&it)).map_err(|_| Over));
+    let number = match term.warden.streams {
+        Streams::Own => Some(libc::STDOUT_FILENO),
+        Streams::Heads => setting.ends.heads_output,
+    };
+    let Some(number) =
+        number.filter(|_| setting.checkpoints.is_some_and(|it| it.is_best_effort && !it.reruns_children))
+    else {
+        return answer(ToWorker::Gathered(Some(0)));
+    };
+    if gather(term, worker, Occasion::Look)?.is_none() {
+        return answer(ToWorker::Gathered(None));
+    }
+    record(term, |_| {
+        vec![Record::Irreversible("did more than append to the file that takes its output".into())]
+    })?;
+    answer(ToWorker::Lent)?;
+    // SAFETY: it stays open for as long as this process runs.
+    send_file(socket.as_fd(), unsafe { BorrowedFd::borrow_raw(number) }).map_err(|_| Over)
 }
 
 /// For a job that resumes: fails if its output would go on in a file that has lost what came before.

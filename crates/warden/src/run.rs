@@ -176,6 +176,10 @@ pub struct Feed {
     pub position: usize,
     /// `main` has been found waiting since then.
     pub is_starving: bool,
+    /// It has read all that is kept, and is given the rest as it comes.
+    pub has_overflowed: bool,
+    /// The head's next piece of that.
+    pub more: Option<Result<serde_bytes::ByteBuf, String>>,
     pub pipe: Option<PipeReader>,
     /// What it has instead of a pipe, with the same offset.
     pub file: Option<File>,

@@ -125,7 +125,8 @@ impl Warden {
         folder: Option<Folder>,
     ) -> Self {
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
-        let logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
+        let mut logic = restart::State::new(me, &setting.job, resumes.then(Saved::default));
+        logic.agreement.patience = setting.patience();
         let state = Mutex::new(State {
             logic,
             run: Run::default(),
@@ -388,6 +389,7 @@ impl Driver for Term {
         Rules {
             job: &setting.job,
             every: setting.checkpoints.and_then(|it| it.every),
+            is_best_effort: setting.is_best_effort(),
             has_data: self.warden.folder.is_some(),
             builds: self.warden.folder.as_ref().map(|folder| folder.label.builds()),
             kernel: self.warden.kernel,
@@ -505,6 +507,9 @@ impl Driver for Term {
                 say("waiting for the standard input that the job had before it was stopped")
             }
             Remark::PutOff(what) => say(format_args!("a checkpoint is put off, since {what}")),
+            Remark::Unprotected(what) => say(format_args!(
+                "no checkpoint can be taken for now, since {what}; the job runs on, but the loss of a machine may end it"
+            )),
         }
     }
 

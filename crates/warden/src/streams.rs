@@ -28,6 +28,8 @@ pub enum Streams {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Down {
     Input(usize, ByteBuf, Rest),
+    /// The answer to [`Up::WantsInput`].
+    MoreInput(Result<ByteBuf, String>),
     Shown(u64),
     /// The job had begun before this warden was started.
     Begun,
@@ -72,6 +74,8 @@ pub enum Up {
     Stage(u32, Stage),
     /// The program has read so many bytes of its input.
     InputUsed(u64),
+    /// It has read more than is kept, and wants what follows this offset.
+    WantsInput(usize),
     /// The program has ended, and has left children on this machine. [`Up::Left`] is to be waited for.
     HasChildren,
     /// The answer to [`Down::Query`], as JSON. It is empty if this warden has none.

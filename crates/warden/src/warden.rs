@@ -281,11 +281,12 @@ fn obey_head(warden: &Arc<Warden>) {
     threads::spawn(move || {
         let own = warden.clone();
         let is_waiting = move || own.with(|state| !state.logic.agreement.hears_majority(own.now()));
-        let tether = Tether::new(ssh::patience(warden.network.timeout), || tell(&Up::Beat), is_waiting);
+        let tether = Tether::new(ssh::patience(warden.setting.patience()), || tell(&Up::Beat), is_waiting);
         for down in control::messages(io::stdin()) {
             tether.note_heard();
             warden.with(|state| match down {
                 Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
+                Down::MoreInput(piece) => state.run.workers.feed.more = Some(piece),
                 Down::Adjourn => {
                     state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
                     adjourn(&warden)

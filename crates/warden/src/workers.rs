@@ -308,8 +308,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 let held = super::output::gather(term, id, occasion)?;
                 warden::send(socket, &encode(&ToWorker::Gathered(held))).map_err(|_| Over)?
             }
+            FromWorker::BorrowOutput => super::output::lend(term, id, socket)?,
             FromWorker::Renew => grant()?,
-            FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
+            FromWorker::Starving => super::input::note_reading(term)?,
             FromWorker::Paused(standing) => term.with(|state| {
                 let WorkerState { all, is_pausing, .. } = &mut state.run.workers;
                 match all.get_mut(&id) {

@@ -235,8 +235,10 @@ fn a_thread_that_saves_and_restores_an_action_keeps_mains_newer_handler() {
 fn a_handler_that_exits_does_not_wait_for_the_reader_of_the_output() {
     let sandbox = with_answers();
     sandbox.shell("mkfifo pipe").finish().success();
-    for way in ["main-prints", "main-prints-in-company", "prints"] {
-        let job = sandbox.shell(&format!("exec ./lockclock run -- ./answers {way} 1<> pipe"));
+    let by_default = "env -u LOCKCLOCK_ON_FAILURE";
+    let ways = [("", "main-prints"), ("", "main-prints-in-company"), ("", "prints"), (by_default, "prints")];
+    for (prefix, way) in ways {
+        let job = sandbox.shell(&format!("exec {prefix} ./lockclock run -- ./answers {way} 1<> pipe"));
         sandbox.shell("head -c 1000000 pipe > /dev/null").finish().success();
         signal(job.pid(), Signal::TERM);
         assert_eq!(job.finish().status.code(), Some(42), "{way}");

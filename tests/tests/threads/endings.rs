@@ -215,6 +215,7 @@ fn the_standard_streams_are_what_the_command_was_given() {
     };
     for (options, words) in [
         ("", "offsets 2>&1"),
+        ("--on-failure stop", "offsets 2>&1"),
         ("", "offsets 2>/dev/null"),
         ("", "no-input <&-"),
         ("--on-failure restart", "no-input <&-"),
@@ -403,7 +404,7 @@ fn record_locks_are_the_whole_programs() {
 #[test]
 fn a_file_has_every_saved_store_once_it_is_synced() {
     let program = Program::new("mapped_rule.c");
-    for options in ["", "--on-failure continue"] {
+    for options in ["--on-failure stop", "--on-failure continue"] {
         program.agrees(options, &["msync", "fsync"]);
     }
 }

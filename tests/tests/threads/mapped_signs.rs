@@ -1,4 +1,5 @@
 //! Stores to a mapping reach its file before anything that another program could take as a sign.
+//! The jobs name `stop`, since their readers answer each line, which would otherwise wait for a checkpoint.
 
 use lockclock_tests::{Sandbox, Signal, signal};
 use std::fs;
@@ -8,7 +9,7 @@ fn gives_store(sandbox: &Sandbox, arguments: &str) {
 }
 
 fn gives_store_under(sandbox: &Sandbox, options: &str, arguments: &str) {
-    let job = sandbox.start(&format!("run {options} -- ./mapped_signs {arguments}"));
+    let job = sandbox.start(&format!("run --on-failure stop {options} -- ./mapped_signs {arguments}"));
     job.eventually(arguments, || fs::read(sandbox.path("data")).ok()?.ends_with(b"x").then_some(()));
     signal(job.pid(), Signal::KILL);
     job.finish();
@@ -42,7 +43,9 @@ fn so_does_output_in_a_strict_job() {
 
 /// How many lines `many_signs.c` has printed in order, each after its store.
 fn signs_taken(sandbox: &Sandbox, options: &str, arguments: &str) -> String {
-    let script = format!("./lockclock run {options} -- ./many_signs {arguments} | ./many_signs read");
+    let script = format!(
+        "./lockclock run --on-failure stop {options} -- ./many_signs {arguments} | ./many_signs read"
+    );
     sandbox.shell(&script).finish().success()
 }
 
@@ -94,7 +97,7 @@ fn a_strict_jobs_buffered_lines_keep_their_order_and_follow_their_stores() {
 fn a_large_mapping_shows_anothers_write_amid_a_quick_succession_of_locks() {
     let sandbox = super::Program::new("lock_file.c").sandbox;
     sandbox.shell("head -c 64M /dev/zero > table").finish().success();
-    let job = sandbox.start("run -- ./lock_file");
+    let job = sandbox.start("run --on-failure stop -- ./lock_file");
     job.eventually("the locks", || job.stderr().contains("ready\n").then_some(()));
     sandbox.shell("printf x 1<> table; : > written").finish().success();
     job.finish().success();
@@ -108,7 +111,7 @@ fn so_it_does_a_store_that_leaves_the_files_time_alone() {
                   print('mapped', flush=True); open('cue').read(); table[0] = ord('x'); open('written', 'w')";
     let other = sandbox.shell(&format!("python3 -c \"{script}\""));
     other.await_output("mapped");
-    let job = sandbox.start("run -- ./lock_file");
+    let job = sandbox.start("run --on-failure stop -- ./lock_file");
     job.eventually("the locks", || job.stderr().contains("ready\n").then_some(()));
     fs::write(sandbox.path("cue"), "").unwrap();
     other.finish().success();
@@ -133,7 +136,9 @@ fn a_handlers_sign_follows_the_stores_whatever_it_has_interrupted() {
     for compile in [Sandbox::compile, Sandbox::compile_plain] {
         compile(&sandbox, "tests/programs/threads/signs_in_handlers.c", &[]);
         for way in ["alone", "loop", "mutex", "condition", "barrier"] {
-            let script = format!("./lockclock run -- ./signs_in_handlers {way} | ./signs_in_handlers");
+            let script = format!(
+                "./lockclock run --on-failure stop -- ./signs_in_handlers {way} | ./signs_in_handlers"
+            );
             assert_eq!(sandbox.shell(&script).finish().success(), "20\n", "{way}");
         }
     }

@@ -24,7 +24,7 @@ use tracing::info;
 
 /// Runs `program` (its path, then its arguments) as a job, and gives the job's exit status.
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
-    signals::start(options.on_failure == OnFailure::Restart && options.data.is_some());
+    signals::start(options.on_failure() == OnFailure::Restart && options.data.is_some());
     logging::start("launcher".into())?;
     let file = ReportFile::prepare(options)?;
     launch(options, program, file.clone()).inspect_err(|error| {
@@ -45,7 +45,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     match &setting.cluster.role {
         Role::Emulating => drop(find_program(&program[0])?),
         Role::Task(step) if !step.is_first_task => return Ok(idle::stay().map(|()| 0)?),
-        Role::Task(step) if step.machine == 0 && options.on_failure != OnFailure::Stop => {
+        Role::Task(step) if step.machine == 0 && options.on_failure() != OnFailure::Stop => {
             step.fragility().into_iter().for_each(say);
         }
         _ => {}

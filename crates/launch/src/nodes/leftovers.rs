@@ -10,7 +10,7 @@ use lockclock_node::control;
 use lockclock_sys::descendants::{children, children_of, end_descendants, numbered};
 use lockclock_sys::spool::{is_for_errors, is_spool, path_of};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use rustix::process::{Pid, getpid};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -174,6 +174,18 @@ fn leads_to(link: &Path, name: &Path) -> bool {
 pub fn leave_to_hold(pipe: &PipeReader) -> io::Result<()> {
     let writer = File::options().write(true).open(format!("/proc/self/fd/{}", pipe.as_raw_fd()))?;
     own_command(HOLD_COMMAND).stdin(writer).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop)
+}
+
+/// Leaves a process that copies a file to standard output. It ends when the reader goes, so it must not be a reader itself.
+pub fn leave_to_copy(file: File) -> io::Result<()> {
+    let is_reader = rustix::fs::fcntl_getfl(io::stdout())?.contains(OFlags::RDWR)
+        && rustix::fs::FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode).is_fifo();
+    let output = if is_reader {
+        File::options().write(true).open("/proc/self/fd/1")?.into()
+    } else {
+        Stdio::inherit()
+    };
+    outlasting("cat").stdin(file).stdout(output).stderr(Stdio::null()).spawn().map(drop)
 }
 
 /// Waits until nobody can read the pipe whose writing end is descriptor 0.

@@ -1,5 +1,6 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
+pub mod backlog;
 pub mod console;
 mod errors;
 pub mod guard;
@@ -91,7 +92,7 @@ pub fn start(
     })
 }
 
-/// How a job's output is treated, if its two streams are kept apart.
+/// How a job's output is treated. One that has asked for `restart` keeps its two streams apart, so that errors wait for no checkpoint.
 pub fn style(setting: &Setting) -> Style {
     let whole_lines = matches!(setting.job.mode, Mode::Ranks(2..));
     let file = if setting.checkpoints.is_some() { setting.ends.output_shape.clone() } else { Shape::own() };
@@ -105,7 +106,7 @@ pub fn style(setting: &Setting) -> Style {
         errors_are_file: errors_are_file && !whole_lines && !setting.tags_output,
         whole_lines,
         tagged: setting.tags_output,
-        merged: false,
+        merged: setting.is_best_effort() && setting.ends.is_one_place,
         is_piped: setting.job.mode == Mode::Threads && !setting.tags_output,
         redraws: io::stdout().is_terminal() || setting.ends.is_terminal,
     }

@@ -58,6 +58,8 @@ pub enum Finding {
     Cut(String),
     /// Whether every worker seems to be blocked for good. A checkpoint's messages would hide that.
     Still(bool),
+    /// One of the launcher's own nodes has not answered for so long.
+    Mute(Duration),
 }
 
 /// The launcher's loop.
@@ -431,7 +433,11 @@ impl<'a> Supervisor<'a> {
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Signalled(signal) => self.pass_on(signal),
             Notice::Joined => super::record::note_formed(),
-            Notice::Bound | Notice::Unbound { .. } | Notice::Finished | Notice::Exhausted => {}
+            Notice::Bound
+            | Notice::Unbound { .. }
+            | Notice::Finished
+            | Notice::Exhausted
+            | Notice::Crowded => {}
             Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) | Notice::OrphanFailed => {}
         }
     }
@@ -605,6 +611,9 @@ impl<'a> Supervisor<'a> {
             let stuck = !self.setting.allow_deadlock && self.stillness.observe(&self.survey, whole);
             self.tell_warden(Finding::Unmet(Vec::new()));
             self.tell_warden(Finding::Still(self.stillness.is_counting()));
+            for time in self.survey.mute() {
+                self.tell_warden(Finding::Mute(time));
+            }
             let verdict = stuck.then(|| self.summarizer.paint(&self.survey).deadlock());
             if let Some(reason) = verdict.or_else(|| diagnosis::lost_majority(self.setting, &self.survey)) {
                 self.stop(reason);

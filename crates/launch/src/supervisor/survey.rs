@@ -1,5 +1,6 @@
 //! What a launcher knows of each node, and the rounds of questions by which it finds out.
 
+use crate::stopwatch::Stopwatch;
 use lockclock_node::control::Order;
 use lockclock_node::figures::Figures;
 use lockclock_node::snapshot::Snapshot;
@@ -22,6 +23,8 @@ pub struct Known {
     pub answered: bool,
     /// Whether it missed the round before that.
     absentee: bool,
+    /// The time since the first of the rounds that it has missed.
+    silence: Option<Stopwatch>,
     /// How its process ended. This and the rest are known only of the launcher's own nodes.
     pub gone: Option<String>,
     /// Whether it knows that the job is over.
@@ -82,12 +85,22 @@ impl Survey {
 
     pub fn record(&mut self, snapshot: Snapshot) {
         let known = &mut self.slots[usize::from(snapshot.slot.0)];
+        known.silence = None;
         known.answered |= snapshot.round.is_none_or(|round| round == self.rounds);
         let replaced = |old: &Snapshot| old.status.id.is_some() && old.status.id != snapshot.status.id;
         if let Some(old) = known.snapshot.take().filter(replaced) {
             self.earlier.add(&old.figures);
         }
         known.snapshot = Some(snapshot);
+    }
+
+    /// To be asked after each round: for each of the launcher's own nodes that has missed it, the time since it first did.
+    pub fn mute(&mut self) -> Vec<Duration> {
+        let missing = Vec::from_iter(self.missing(false));
+        missing
+            .into_iter()
+            .map(|it| self.at(it).silence.get_or_insert_with(Stopwatch::start).elapsed())
+            .collect()
     }
 
     pub fn is_asking(&self) -> bool {

@@ -209,6 +209,9 @@ impl<'a> Daemon<'a> {
                 Shortage::Fatal { .. } if self.plan.is_undersized => self.launcher.tell(Notice::Exhausted),
                 _ => self.node.handle_shortage(shortage, turned),
             });
+            if std::mem::take(&mut self.gauge.is_crowded) {
+                self.launcher.tell(Notice::Crowded);
+            }
             if self.node.poll_timeout().is_some_and(|due| due <= turned) {
                 self.node.handle_timeout(turned);
             }
@@ -579,6 +582,9 @@ impl<'a> Daemon<'a> {
                 Order::Stop(ending) => self.stop(ending),
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::GiveUp(ending) => self.stop_as(None, ending),
+                Order::SetMemoryAside(is_so) => {
+                    self.gauge.checkpoint_copies = if is_so { self.plan.checkpoint_copies } else { 0 }
+                }
                 Order::Chore(chore) => self.chore = Some(chore),
                 Order::Signal(signal) => self.workers.forward(signal),
                 Order::Announce(claim) => self.sendings.handle_own(self.slot, claim, now()),

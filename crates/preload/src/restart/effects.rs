@@ -271,6 +271,11 @@ pub fn note_call(number: i64, stack_pointer: usize) {
     }
 }
 
+/// To be told before the process takes a filter or rules, by whatever call, or from the thread that has created it.
+pub fn note_confinement() {
+    IS_CONFINED.set(true);
+}
+
 /// Whether the process may have given up rights that its warden has.
 pub fn is_confined() -> bool {
     IS_CONFINED.get()

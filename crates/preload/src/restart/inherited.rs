@@ -189,6 +189,11 @@ pub fn extras() -> Vec<(RawFd, Identity)> {
     EXTRAS.lock().expect("never poisoned").clone()
 }
 
+/// Notes that one of the job's streams has been given another file.
+pub fn note_replaced(old: Identity, new: Identity) {
+    STREAMS.lock().expect("never poisoned").iter_mut().filter(|it| it.1 == old).for_each(|it| it.1 = new);
+}
+
 /// The three streams and the launcher's, by the numbers that they had.
 pub fn streams() -> Vec<(RawFd, Identity)> {
     STREAMS.lock().expect("never poisoned").clone()

@@ -11,6 +11,7 @@ use crate::base::context::{Flag, ProcessWide, Solo, is_alone, me};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, handover};
+use crate::restart::{effects, files};
 use libc::{SYS_landlock_add_rule, SYS_landlock_create_ruleset, SYS_landlock_restrict_self, SYS_prctl};
 use libc::{SYS_seccomp, c_int, sock_fprog};
 use lockclock::runtime;
@@ -155,7 +156,14 @@ fn add_filter(call: SystemCall, flags: usize) -> Emulated {
     Some(result)
 }
 
+/// A warden must make no call for this thread that it may not make itself, and a copy of it would be free.
+fn prepare_for_restarts() {
+    effects::note_confinement();
+    files::connect_early();
+}
+
 fn with_filter(call: SystemCall, code: &[u64]) -> Result<usize, Errno> {
+    prepare_for_restarts();
     if !handover::CALLS.iter().all(|&number| surely_allows(code, number)) {
         handover::IS_FORBIDDEN.set(true);
     }
@@ -216,6 +224,7 @@ fn note_rule(call: SystemCall) {
 
 fn restrict(call: SystemCall) -> Result<usize, Errno> {
     let (number, flags) = (call.arguments[0] as c_int, call.arguments[1] as u32 as usize);
+    prepare_for_restarts();
     call.make().inspect(|_| {
         note(match RULESETS.with(move |all| all.get(&number).cloned()) {
             Some(ruleset) => Step::Restriction { flags: flags & !RULES_FOR_ALL, ruleset },
@@ -289,6 +298,7 @@ impl Confinement {
         let mut rulesets = Vec::new();
         for step in &self.0 {
             if let Step::Restriction { ruleset, .. } = step {
+                prepare_for_restarts();
                 rulesets.push(ruleset.build()?);
             }
         }

@@ -50,6 +50,8 @@ pub struct Agreement {
     sending: Sending,
     copies: usize,
     timeout: Duration,
+    /// For how long it lets its workers run beside a silent member, if the job could not go on without that one anyway.
+    pub patience: Duration,
     /// The last beat of each, and when it came.
     heard: BTreeMap<Peer, (Beat, Duration)>,
     /// This member's, and those that have been sent to it. Each has the number of its changes.
@@ -320,9 +322,33 @@ impl Agreement {
         }
     }
 
-    /// Whether this member must stop, and vote.
-    pub fn must_stop(&self, now: Duration) -> bool {
-        self.own.has_failed || now >= self.calm_until && !self.silent(now).is_empty()
+    /// Whether this member must stop, and vote. To do so later only delays a successor, since no lease depends on it. So it has
+    /// [`patience`](Self::patience) if the job `is_barred` from going back, and in an outage, during which it may become so.
+    pub fn must_stop(&self, is_barred: bool, now: Duration) -> bool {
+        if self.own.has_failed || now < self.calm_until {
+            return self.own.has_failed;
+        }
+        planted::bug!(BarredJobIsImpatient => let is_barred = false);
+        let is_patient = self.patience > self.timeout
+            && (is_barred || !self.is_with_majority(now) || self.lapses.is_healing(now));
+        let is_lost = |peer: Peer| {
+            self.gap(peer, now) >= self.patience
+                || !self.may_come_back(peer, now)
+                || self.refusals.contains(&peer.machine)
+        };
+        self.silent(now).into_iter().any(|peer| !is_patient || is_lost(peer))
+    }
+
+    /// Whether it has just heard a majority, or a monitor if it has no post. In an outage that ends before anyone is silent.
+    pub(super) fn is_with_majority(&self, now: Duration) -> bool {
+        let is_fresh =
+            |peer: &Peer| self.heard.get(peer).is_some_and(|(_, came)| now < *came + self.timeout / 2);
+        let fresh = self.audience.watched(self.members()).into_iter().filter(is_fresh).count();
+        let witness = self.witness.filter(is_fresh);
+        match self.audience.post() {
+            Some(_) => self.is_majority(1 + fresh + witness.iter().count()),
+            None => fresh > 0 && self.audience.is_covered(now),
+        }
     }
 
     /// Notes the members that this one's nodes have long tried to reach, and without which they cannot form the job.

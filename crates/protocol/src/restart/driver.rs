@@ -52,6 +52,8 @@ pub struct Rules<'a> {
     pub job: &'a Job,
     /// The time between checkpoints, unless that is to follow from their cost.
     pub every: Option<Duration>,
+    /// Whether the job has named no mode, and so gives up going back where that would hold its program up.
+    pub is_best_effort: bool,
     /// Whether the job has `--data`.
     pub has_data: bool,
     /// If so, a hash of the builds of lockclock and the program with which this machine labels its folder.
@@ -122,6 +124,8 @@ pub enum Remark<'a> {
     AwaitsInput,
     /// This is in the way of a checkpoint.
     PutOff(&'a str),
+    /// The same in a job that has named no mode, and runs on without one.
+    Unprotected(&'a str),
 }
 
 /// What a job with `--data` has on disk before it goes on.
@@ -290,6 +294,9 @@ pub trait Host {
 
     /// Gives the machine back the memory that the warden has freed, and will not soon need again.
     fn return_memory(&self);
+
+    /// Tells the nodes whether to leave room for checkpoints, as they do at first.
+    fn set_memory_aside(&self, _is_so: bool) {}
 
     /// Fails if the workers in these shares could not be brought back here, though the files were put back. None has been yet.
     fn check_workers(&self, _heritage: &Heritage, _shares: &[Arc<Share>]) -> Result<(), Failure> {

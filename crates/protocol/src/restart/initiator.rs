@@ -9,6 +9,7 @@
 //! Once SIGTERM has come, output that others would relay stays in the manifest, since the signal may have ended them.
 //! So does an unfinished line, at any time, if they would keep that to themselves.
 
+mod best_effort;
 mod exposure;
 mod output;
 mod regroup;
@@ -35,10 +36,10 @@ const MIN_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_GROWTH: u32 = 3;
 /// The first has all that the program has set up, so it says little about the cost of the next, which comes sooner.
 const RUN_PER_FIRST_COST: u32 = 8;
-/// The first one's cost is guessed from the fullest machine's memory, at this many bytes a second. It comes by this time
+/// The first one's cost is guessed from the fullest machine's memory, at this many bytes a second. It begins by this time
 /// at the latest.
 const GUESSED_RATE: f64 = 200e6;
-const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(300);
+const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
@@ -70,6 +71,7 @@ struct Initiator<'a, D> {
     manifest: Manifest,
     attempts: u32,
     early: exposure::Early,
+    setbacks: best_effort::Setbacks,
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
@@ -77,12 +79,13 @@ struct Initiator<'a, D> {
 
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
-    let (manifest, early, warnings, stragglers) = Default::default();
+    let (manifest, early, setbacks, warnings, stragglers) = Default::default();
     let mut initiator = Initiator {
         term,
         manifest,
         attempts: 0,
         early,
+        setbacks,
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
@@ -237,6 +240,7 @@ impl<D: Driver> Initiator<'_, D> {
             return Err(stop(reason.unwrap_or(what)));
         }
         info!(incarnation = incarnation.number, "the workers run");
+        self.early.since = term.now();
         term.change(|state| state.agreement.note_running())
     }
 
@@ -318,9 +322,7 @@ impl<D: Driver> Initiator<'_, D> {
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
             let is_due = |state: &mut State| {
-                is_wanted(state)
-                    || !state.run.complaints.is_empty()
-                    || state.is_regrouping_due(timeout, term.now())
+                is_wanted(state) || state.run.has_complaint || state.is_regrouping_due(timeout, term.now())
             };
             let is_urgent = loop {
                 let has_news = self.rest(interval.saturating_sub(term.now() - start), is_due).await?;
@@ -329,6 +331,7 @@ impl<D: Driver> Initiator<'_, D> {
                     break true;
                 }
                 let is_time = !has_news && !term.change(|state| state.run.is_still)?;
+                self.hear_complaint().await?;
                 if self.must_regroup(is_time)? {
                     self.regroup().await?;
                 }
@@ -581,24 +584,19 @@ impl<D: Driver> Initiator<'_, D> {
     /// Tries to take a checkpoint. The user is warned of what is in its way, unless it `is_last` and will be tried again.
     async fn attempt(&mut self, is_last: bool) -> Result<Outcome<()>, Over> {
         match self.take_checkpoint(is_last, !is_last).await {
-            Ok(()) => Ok(Ok(())),
+            Ok(()) => self.note_attempt(None).map(Ok),
             Err(Failure::Over) => Err(Over),
             Err(Failure::Obstacle(what)) => {
                 if is_last {
                     let _ = self.ask(Order::Go).await?;
                 }
                 let _ = self.ask(Order::Abandon).await?;
+                self.note_attempt(Some(&what))?;
                 if !is_last && self.news()?.0.is_none() && what != HAS_ENDED {
                     self.warn(what.clone());
                 }
                 Ok(Err(what))
             }
-        }
-    }
-
-    fn warn(&mut self, obstacle: String) {
-        if self.warnings.insert(obstacle.clone()) {
-            self.term.say(Remark::PutOff(&obstacle));
         }
     }
 
@@ -645,6 +643,10 @@ impl<D: Driver> Initiator<'_, D> {
     /// Stops the workers, and has all that they wrote published. Gives the start of a manifest, and the members' reports.
     async fn prepare(&mut self) -> Result<(Manifest, Vec<Report>), Failure> {
         let roster = self.pause().await?.roster;
+        // A worker that prepares gives back the output's file, which another's child may still be writing to.
+        if self.term.rules().is_best_effort && self.term.change(|state| state.is_barred())? {
+            self.ask(Order::Probe).await?.map_err(Failure::Obstacle)?;
+        }
         // Machines measure each other's files, so none may begin while a rank's second thread still runs anywhere.
         if matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
             self.ask(Order::Halt).await?.map_err(Failure::Obstacle)?;

@@ -34,6 +34,8 @@ pub enum Rest {
     Awaited,
     /// It ends there.
     Nothing,
+    /// There may be more, but it is not kept.
+    Unkept,
     /// There may be more, but the job cannot have it. If the program asks for it, the job stops with this reason.
     Unreadable(String),
 }

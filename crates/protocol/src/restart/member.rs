@@ -39,13 +39,15 @@ struct Member<'a, D, H> {
     /// What has been read for the next, and the pages that were dealt to any machine for that.
     read: Vec<Share>,
     dealt: PageMap,
+    has_dropped_shares: bool,
 }
 
 /// Obeys the initiator until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
-    let (last, next, attempt, written, drafted, read, dealt) = Default::default();
-    let mut member = Member { term, host, layout, last, next, attempt, written, drafted, read, dealt };
+    let (last, next, attempt, written, drafted, read, dealt, has_dropped_shares) = Default::default();
+    let mut member =
+        Member { term, host, layout, last, next, attempt, written, drafted, read, dealt, has_dropped_shares };
     while member.obey().await.is_ok() {}
 }
 
@@ -72,6 +74,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
             Order::Weigh => self.locate(&mut report).await,
+            Order::Pace => Ok(self.term.change(|state| report.pace = state.run.pace)?),
             Order::Probe => self.host.check_childless(),
             Order::Flush => Ok(self.host.flush_output().await?),
             Order::Pause => self.pause(&mut report).await,
@@ -97,6 +100,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
             Order::Tidy => Ok(self.host.remove_void_stashes()?),
+            Order::Bar(interval, what) => Ok(self.term.change(|state| state.bar(interval, what))?),
+            Order::DropShares => self.drop_shares(),
             Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),
         };
         match outcome {
@@ -423,7 +428,25 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(self.term.change(|state| _ = state.kept.insert(id))?)
     }
 
+    /// The next checkpoint must read and send all that those had.
+    fn drop_shares(&mut self) -> Result<(), Failure> {
+        for (_, share) in self.last.shares() {
+            planted::bug!(DroppedPagesForgotten => continue);
+            self.written.add(PageMap::from_iter(share.of(None).map(|(page, _)| page)).blocks());
+        }
+        let empty = self.last.shares().iter().map(|(index, _)| (*index, Arc::default())).collect();
+        self.last = LocalCheckpoint::new(self.last.checkpoint(), empty);
+        self.term.change(|state| state.shares = super::Shares::default())?;
+        self.host.return_memory();
+        self.has_dropped_shares = true;
+        self.host.set_memory_aside(false);
+        Ok(())
+    }
+
     fn commit(&mut self) -> Result<(), Failure> {
+        if std::mem::take(&mut self.has_dropped_shares) {
+            self.host.set_memory_aside(true);
+        }
         let kept = self.term.commit()?;
         self.last = std::mem::take(&mut self.next);
         (self.written, self.drafted) = Default::default();

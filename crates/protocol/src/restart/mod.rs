@@ -80,7 +80,7 @@ pub use rewind::Footprint;
 pub use rewrite::Rewrite;
 pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
-pub use stragglers::{PACE_GAP, STARVED};
+pub use stragglers::{PACE_GAP, Pace};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use tree::{Delivery, Letter};
 pub use undo::{

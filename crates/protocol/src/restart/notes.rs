@@ -44,8 +44,10 @@ pub enum Note {
     Adjourn(Termination),
     /// For the initiator: this member is to leave, and no work is to be lost.
     Drain(Peer),
-    /// For the initiator: the sender's workers have lately had only so many percent of the processor time that they could use.
-    Starved(u8),
+    /// For the initiator: the sender [is starved](super::Pace::is_starved).
+    Starved,
+    /// For the initiator: the program needs the memory that checkpoints have on the sender's machine.
+    Crowded,
     /// The sender cannot write to `--data`.
     Unwritable,
     /// From the initiator: the name of the file that takes the job's output.
@@ -108,6 +110,8 @@ pub enum Order {
     Go,
     /// Say where the master copies of pages are, while the workers run.
     Weigh,
+    /// Say how your workers have fared lately.
+    Pace,
     /// Fail if the program has a child, which would be in the way of a checkpoint.
     Probe,
     /// Pass on all that they have printed.
@@ -136,6 +140,10 @@ pub enum Order {
     Commit,
     /// Every member has taken that commit, so remove the stashes that it has made void.
     Tidy,
+    /// Log for this interval that the program has done this, so that the job cannot go back.
+    Bar(CheckpointId, String),
+    /// All have, so free the last checkpoint's memory, and set none aside until the next is whole.
+    DropShares,
     /// Remember that SIGTERM is what ends this incarnation, since some machines are about to leave.
     Part,
 }
@@ -151,6 +159,8 @@ pub struct Report {
     pub kernel: u64,
     /// As in [`Host::size`](super::Host::size).
     pub size: u64,
+    /// How its workers have fared lately.
+    pub pace: super::Pace,
     /// Where its workers stand.
     pub census: Census,
     /// What they may have written since the last checkpoint.

@@ -113,6 +113,8 @@ impl Changes {
         // No worker has run in an incarnation that has only handed shares over.
         if !old.leaving.is_empty() && new.refusal.is_none() {
             (new.left, new.joined) = (old.left.clone(), old.joined.clone());
+            // One that has not been heard may not know yet that it is to go.
+            new.dismissed.extend(old.dismissed.iter().filter(|it| !present.contains(it)));
         }
         let members = BTreeSet::from_iter(&current.members);
         new.left.extend(new.dismissed.iter().filter(|it| new.refusal.is_none() && members.contains(it)));

@@ -84,6 +84,14 @@ pub struct Run {
     pub(super) has_many_readings: bool,
     /// The latest interval in which the program has done what cannot be undone.
     pub(super) exposed_in: Option<CheckpointId>,
+    /// The latest for which that is in the log, and the latest for which an [`Order::Bar`] has put it there.
+    barred_in: Option<CheckpointId>,
+    pub(super) barred_by_order: Option<CheckpointId>,
+    /// At the initiator: `main` has begun to wait for standard input, and a [`Note::Crowded`] has come.
+    pub awaits_input: bool,
+    pub(super) is_crowded: bool,
+    /// At the initiator: output that no checkpoint has is waiting for its reader.
+    pub(super) is_flowing: bool,
     /// How many holders have answered this member's last [`Note::Undo`].
     pub(super) noted: usize,
     /// For each member whose `Undo` waits for all: how many have kept that, of this one and its children.
@@ -105,9 +113,11 @@ pub struct Run {
     pub(super) output: Vec<u8>,
     /// At the initiator: the members that have asked for a last checkpoint, each with its latest reason.
     pub(super) terminations: BTreeMap<Peer, Termination>,
-    /// At the initiator: what calls for other members, and the [`Note::Starved`]s that it has yet to hear.
+    /// At the initiator: what calls for other members, and whether a [`Note::Starved`] has come.
     pub(super) calls: super::regrouping::Calls,
-    pub(super) complaints: Vec<(Peer, u8)>,
+    pub(super) has_complaint: bool,
+    /// This machine's, at the last look.
+    pub pace: super::Pace,
     /// Whether this machine is to [leave](State::leave_at_once) if its memory runs out, where that would end the job.
     pub is_undersized: bool,
     /// For its vote.
@@ -125,6 +135,12 @@ impl Run {
     /// Whether the job is known to be about to stop at a checkpoint.
     pub fn is_adjourning(&self) -> bool {
         !self.terminations.is_empty()
+    }
+
+    /// Whether the program must wait for the reader of its output, though no checkpoint does.
+    pub fn is_output_backed_up(&self) -> bool {
+        const MAX_BACKLOG: usize = 1 << 20;
+        self.is_flowing && self.output.len() > MAX_BACKLOG
     }
 }
 
@@ -222,7 +238,8 @@ impl State {
         if self.may_go() {
             self.agreement.give_up(Ending { status: 0, reason: Some(HAS_LEFT.into()) });
         }
-        self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
+        self.run.is_over |=
+            self.agreement.must_stop(self.is_barred(), now) || self.agreement.ending().is_some();
         is_new
     }
 
@@ -259,6 +276,29 @@ impl State {
                 is_urged: self.is_urged,
                 ..Holding::default()
             });
+        }
+    }
+
+    /// Whether the program has done what cannot be undone since the last checkpoint, as far as this member has heard.
+    pub fn is_barred(&self) -> bool {
+        self.heritage.as_ref().is_some_and(|it| self.run.barred_in >= Some(it.manifest.id))
+    }
+
+    /// Whether the job could go on from its checkpoint if this incarnation failed now, as far as this member can tell.
+    pub fn can_go_back(&self, now: Duration) -> bool {
+        !self.is_barred() && self.agreement.is_with_majority(now)
+    }
+
+    pub(super) fn owes_output(&self) -> bool {
+        self.heritage.as_ref().is_some_and(|it| it.manifest.footprint.owes_output())
+    }
+
+    /// Obeys an [`Order::Bar`].
+    pub(super) fn bar(&mut self, interval: CheckpointId, what: String) {
+        let (run, undo) = (&mut self.run, &mut self.heritage.as_mut().expect("it has been recovered").undo);
+        undo.add(interval, vec![Record::Irreversible(what)]);
+        for latest in [&mut run.exposed_in, &mut run.barred_in, &mut run.barred_by_order] {
+            *latest = Some(interval).max(*latest);
         }
     }
 
@@ -400,6 +440,9 @@ impl State {
                     if matches!(record, Record::Irreversible(_) | Record::Exposed) {
                         self.run.exposed_in = self.run.exposed_in.max(Some(interval));
                     }
+                    if matches!(record, Record::Irreversible(_)) {
+                        self.run.barred_in = self.run.barred_in.max(Some(interval));
+                    }
                     if let &Record::Uncopied(_, birth, length) = record.unwrapped() {
                         self.run.uncopied.push((birth, length));
                     }
@@ -417,7 +460,8 @@ impl State {
             Note::Drain(member) => {
                 self.run.calls.leavers.extend(incarnation.place_of(member).map(|_| member))
             }
-            Note::Starved(percent) => self.run.complaints.push((from, percent)),
+            Note::Starved => self.run.has_complaint = true,
+            Note::Crowded => self.run.is_crowded = true,
             Note::Unwritable => _ = self.run.unwritable.insert(from),
             Note::OutputFile(name) => self.run.output_file = Some(name),
             Note::Gather(how) => {

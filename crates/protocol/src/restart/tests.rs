@@ -215,7 +215,7 @@ impl Warden {
                 self.agreement.offer(Holding { shares: self.holding.shares.clone(), ..Holding::default() });
             }
         }
-        if self.agreement.must_stop(now - self.born) {
+        if self.agreement.must_stop(false, now - self.born) {
             self.stop(now);
         }
     }

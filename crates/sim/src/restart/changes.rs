@@ -3,7 +3,7 @@
 use super::Twist;
 use super::faults::Blow;
 use super::fleet::{Event, Fleet};
-use lockclock_protocol::restart::{Draining, Incarnation, Note, Order, Peer, Termination};
+use lockclock_protocol::restart::{Draining, Incarnation, Note, Order, Pace, Peer, Termination};
 
 /// The machine of [`Twist::Undersized`].
 pub const SMALL: u16 = 4;
@@ -55,6 +55,8 @@ impl Fleet {
             return;
         } else if let Twist::Starved(count) = twist {
             return self.agenda.at(self.now(), Event::Blow(Blow::Starve(count)));
+        } else if twist == Twist::StarvedAlone {
+            return self.agenda.at(self.now(), Event::Blow(Blow::Starve(1)));
         } else if self.judge.checked() < 2 || std::mem::replace(&mut self.changes_of_machines.has_begun, true)
         {
             return;
@@ -74,10 +76,19 @@ impl Fleet {
     /// The last so many machines say that they get little processor time.
     pub fn starve(&mut self, count: u16) {
         self.tally.faults = 1;
-        for me in Vec::from_iter(self.wardens.iter().rev().take(count.into()).flatten().map(|it| it.me)) {
+        let work = if self.plan.twist == Some(Twist::StarvedAlone) { 1.0 } else { 0.05 };
+        let starved = Pace { share: 0.05, work: 0.05, delay: 0.95, headroom: 1.0 };
+        for me in Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me)) {
+            let pace = if me.machine + count >= self.job().machines {
+                starved
+            } else {
+                Pace { work, ..Pace::default() }
+            };
             self.with(me, |state, _| {
-                let current = state.run.incarnation.clone().filter(|it| state.works_for(it));
-                current.into_iter().for_each(|it| state.post(it.members[0], Note::Starved(5)));
+                state.run.pace = pace;
+                let current =
+                    state.run.incarnation.clone().filter(|it| state.works_for(it) && pace.is_starved());
+                current.into_iter().for_each(|it| state.post(it.members[0], Note::Starved));
             });
         }
     }
@@ -104,9 +115,9 @@ impl Fleet {
     pub fn check_last_members(&self) {
         let (last, machines) = (self.latest().expect("it has run"), usize::from(self.job().machines));
         let expected = match self.plan.twist {
-            Some(Twist::Drain(count)) => machines - usize::from(count),
-            Some(Twist::Starved(1) | Twist::Shutdown | Twist::Undersized) => machines - 1,
-            Some(Twist::Return | Twist::Indispensable | Twist::Starved(_)) => machines,
+            Some(Twist::Drain(count) | Twist::Starved(count @ ..=2)) => machines - usize::from(count),
+            Some(Twist::Shutdown | Twist::Undersized) => machines - 1,
+            Some(Twist::Return | Twist::Indispensable | Twist::Starved(_) | Twist::StarvedAlone) => machines,
             _ => return,
         };
         assert_eq!(

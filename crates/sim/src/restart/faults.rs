@@ -121,6 +121,9 @@ impl Aim {
 impl Fleet {
     /// A note is sent or arrives, and the next blow may have been waiting for that.
     pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
+        if let Note::Order(Order::Bar(interval, _)) = note {
+            self.judge.barred_in = self.judge.barred_in.max(Some(*interval));
+        }
         if matches!(
             self.plan.twist,
             Some(Twist::LoneCommit | Twist::SecondLoss | Twist::RackLoss | Twist::AfterReturn(_))

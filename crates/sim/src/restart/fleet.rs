@@ -307,9 +307,16 @@ impl Fleet {
     /// have given it up.
     pub fn check_loss(&self) {
         let is_loss = |it: &&Incarnation| it.obstacle.as_ref().is_some_and(|what| !what.contains(FUTILE));
-        if let Some(last) = self.latest().filter(is_loss).filter(|_| !self.plan.lacks_memory()) {
+        if let Some(last) =
+            self.latest().filter(is_loss).filter(|_| !self.plan.lacks_memory() && !self.is_barred())
+        {
             self.judge.check_loss(last, |peer| self.wardens.iter().flatten().any(|it| it.me == *peer));
         }
+    }
+
+    /// Whether the job has failed after it had given up going back to its checkpoint.
+    fn is_barred(&self) -> bool {
+        self.latest().is_some_and(|it| it.number > 0 && self.judge.barred_in >= Some(it.checkpoint))
     }
 
     /// Whether a job that has ended like this, or has lost its majority, must be able to go on from its disks.
@@ -349,7 +356,10 @@ impl Fleet {
             Some(ending) => {
                 let is_futile =
                     self.tally.faults >= 10 && ending.reason.as_ref().is_some_and(|it| it.contains(FUTILE));
-                assert!(self.judge.may_stop() || is_futile, "the job stopped without need: {ending:?}");
+                assert!(
+                    self.judge.may_stop() || is_futile || self.is_barred(),
+                    "the job stopped without need: {ending:?}"
+                );
                 Tally { stopped: 1, ..Tally::default() }
             }
         };

@@ -62,8 +62,9 @@ fn has_appended_all(world: &mut World, machine: Machine) -> bool {
 }
 
 impl Host for Machinery {
-    fn inspect(&mut self, _: &Heritage) -> Result<(), Failure> {
-        Ok(())
+    fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure> {
+        let obstacle = heritage.undo.irreversible().filter(|_| heritage.manifest.ending.is_none());
+        obstacle.map_or(Ok(()), |what| Err(Failure::Obstacle(what.into())))
     }
 
     fn verify(&mut self, _: &Heritage) -> Result<(), Failure> {
@@ -242,6 +243,12 @@ impl Fleet {
             if self.plan.twist == Some(Twist::KillAtEnd) && self.tally.faults == 0 {
                 self.harm(Harm::Kill, me.machine, me.machine);
             }
+        }
+        if self.plan.twist == Some(Twist::Unnamed) && self.dice.chance(1) {
+            self.with(me, |state, _| {
+                let current = state.run.incarnation.clone().filter(|it| state.works_for(it));
+                current.into_iter().for_each(|it| state.post(it.members[0], Note::Crowded));
+            });
         }
         if self.dice.chance(30) {
             self.pass_on_output(me);

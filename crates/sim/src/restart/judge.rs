@@ -37,6 +37,8 @@ pub struct Judge {
     shortfall: Option<(CheckpointId, usize)>,
     /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
     resuming: Option<(usize, BTreeSet<Peer>)>,
+    /// The latest interval in which the job has given up going back.
+    pub barred_in: Option<CheckpointId>,
     /// For each fault of a machine or of the network, the machines that may be dropped for it.
     culprits: Vec<BTreeSet<u16>>,
 }

@@ -50,6 +50,8 @@ pub enum Twist {
     Shortage,
     /// Among the usual faults, this one of four machines has no memory to spare once the first incarnation has ended.
     Crowded(u16),
+    /// Among the usual faults, the job has named no mode. Many checkpoints are put off, and memory is often short.
+    Unnamed,
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
     LoneCommit,
     /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
@@ -62,8 +64,10 @@ pub enum Twist {
     Return,
     /// It is drained, and proves to have files that the job needs.
     Indispensable,
-    /// The last so many of five are starved.
+    /// The last so many of five are starved, and the others wait for them.
     Starved(u16),
+    /// The last of five is, and they do not.
+    StarvedAlone,
     /// The first of five is shut down, in a job with `--data`.
     Shutdown,
     /// The last of five is small, and runs out of memory.
@@ -94,6 +98,7 @@ impl Twist {
                 | Self::Return
                 | Self::Indispensable
                 | Self::Starved(_)
+                | Self::StarvedAlone
                 | Self::Shutdown
                 | Self::Undersized
                 | Self::DoubleLoss(_)
@@ -251,6 +256,7 @@ pub fn run_under(
             );
             Plan { has_data, every, has_head: true, ..plan }
         }
+        Some(Twist::Unnamed) => Plan { has_data: false, obstacles: 10, ..plan },
         _ => plan,
     };
     play(Plan { twist, ..plan }, dice)

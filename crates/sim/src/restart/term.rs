@@ -104,6 +104,7 @@ impl Driver for Term {
             job: &setup.job,
             every: Some(every),
             has_data,
+            is_best_effort: self.plan.twist == Some(super::Twist::Unnamed),
             builds: None,
             kernel: self.me.machine.into(),
             is_resuming: self.is_resuming,
@@ -156,6 +157,7 @@ impl Driver for Term {
             | Remark::HasEarlier(_)
             | Remark::AwaitsInput
             | Remark::KeepsOutput(_)
+            | Remark::Unprotected(_)
             | Remark::PutOff(_) => {}
         }
     }

@@ -140,6 +140,12 @@ impl Crowd {
         self.term(machine).0.killing_time.set(time);
     }
 
+    /// Has every warden wait so long for a silent member, while the job cannot go back.
+    pub fn be_patient(&mut self, patience: Duration) {
+        self.link_patience = patience;
+        self.living().for_each(|it| it.warden.change(|state| state.agreement.patience = patience));
+    }
+
     /// Has a machine see one of its workers die.
     pub fn fail(&mut self, machine: u16) {
         let term = self.term(machine);
@@ -403,6 +409,7 @@ impl Driver for Term {
             job: &self.0.common.job,
             every: Some(CHECKPOINT_GAP),
             has_data: false,
+            is_best_effort: false,
             builds: None,
             is_resuming: false,
             wishes: Wishes::default(),

@@ -241,3 +241,33 @@ pub fn a_member_that_a_record_has_not_reached_goes_back_by_a_holders_log() {
     crowd.stalled = between(&[], &[]);
     assert_goes_on_without(crowd, &[]);
 }
+
+#[test]
+pub fn a_job_that_has_named_no_mode_outwaits_an_outage_and_a_silence_that_it_could_not_go_back_from() {
+    let (mut crowd, patience) = (crowd(), 12 * TIMEOUT);
+    crowd.be_patient(patience);
+    let (monitor, all) = (crowd.ranking()[1], Vec::from_iter(0..MACHINES));
+    let outwait = |crowd: &mut Crowd, these: &[u16]| {
+        crowd.cut = between(these, &all);
+        crowd.run_for(patience / 2);
+        crowd.cut = between(&[], &[]);
+        crowd.await_checkpoint_in(0);
+        assert_eq!(crowd.latest().map(|it| it.number), Some(0), "the job has not waited");
+    };
+    outwait(&mut crowd, &all);
+    let is_logged = crowd.log(0, Record::Irreversible("ran a child".into()));
+    crowd.until("the record", |_| is_logged.get());
+    outwait(&mut crowd, &[monitor]);
+    crowd.kill([monitor]);
+    crowd.until("a successor", |it| it.left_out().contains(&monitor));
+}
+
+#[test]
+fn but_goes_back_as_soon_as_ever_while_it_can() {
+    let mut crowd = crowd();
+    crowd.be_patient(12 * TIMEOUT);
+    let (start, last) = (crowd.now(), crowd.ranking()[30]);
+    crowd.kill([last]);
+    crowd.until("a successor", |it| it.left_out().contains(&last));
+    assert!(crowd.now() < start + 2 * TIMEOUT);
+}

@@ -51,8 +51,13 @@ pub fn a_machine_that_comes_back_is_given_work() {
 }
 
 #[test]
-pub fn one_starved_machine_is_drained_and_one_of_two_is_not() {
-    assert_eq!([1, 2].map(|count| run(Twist::Starved(count)).finished), [SEEDS; 2]);
+pub fn starved_machines_are_drained_if_they_are_a_minority() {
+    assert_eq!([3, 2, 1].map(|count| run(Twist::Starved(count)).finished), [SEEDS; 3]);
+}
+
+#[test]
+pub fn but_not_while_nobody_waits_for_them() {
+    assert_eq!(run(Twist::StarvedAlone).finished, SEEDS);
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub struct Directory {
     identity: [u8; 32],
     machine: u16,
     pub timeout: Duration,
+    /// For a connection whose loss would end the incarnation.
+    pub patience: Duration,
     /// With `--host-index`: this machine, and how far its loop has come.
     pub standing: Option<Arc<Outgoing>>,
     /// With `--link`.
@@ -49,6 +51,7 @@ impl Directory {
             key: plan.key,
             machine,
             timeout: setting.job.failure_timeout,
+            patience: setting.patience(),
             standing: standing.map(|it| Outgoing::new(Message::Standing(machine, it))),
             link: plan.link.map(|it| it.interface(machine)).transpose().context("cannot set up --link")?,
             mtu: plan.mtu,

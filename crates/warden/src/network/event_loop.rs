@@ -198,7 +198,7 @@ impl EventLoop {
         match command {
             Command::Send(machine, message) => self.send(machine, message),
             Command::Open(connection, machine, fail) => {
-                let patience = MIN_PATIENCE.max(2 * self.directory.timeout);
+                let patience = MIN_PATIENCE.max(2 * self.directory.timeout).max(self.directory.patience);
                 let stream = self.directory.connect(machine, patience);
                 self.add(connection, stream, Purpose::Notes(fail), patience);
             }
@@ -274,7 +274,7 @@ impl EventLoop {
             Err(_) => return self.alarms.extend([(after(ACCEPT_GAP), LISTENER)]),
         };
         let connection = self.mailbox.name_connection();
-        self.add(connection, stream, Purpose::Hearing(hearer), MIN_PATIENCE.max(self.directory.timeout));
+        self.add(connection, stream, Purpose::Hearing(hearer), MIN_PATIENCE.max(self.directory.patience));
         self.strangers.insert(connection);
         if self.strangers.len() > MAX_STRANGERS + 2 * self.directory.machines()
             && let Some(oldest) = self.strangers.pop_first()

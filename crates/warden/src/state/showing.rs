@@ -7,6 +7,7 @@ use super::{Term, Warden};
 use crate::relay::{self, Delivery, Relay};
 use crate::streams::Streams;
 use lockclock_launch::event::Interrupted;
+use lockclock_launch::nodes::backlog::write_or_keep;
 use lockclock_launch::nodes::console::{Cut, sync_output, write_output_in_steps};
 use lockclock_launch::terminal::say;
 use lockclock_protocol::job::Ending;
@@ -37,7 +38,11 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
         }
     };
     let is_stopping = || warden.with(|state| state.has_had_sigterm());
-    let outcome = match write_output_in_steps(rest, note, is_stopping) {
+    let written = match warden.setting.is_best_effort() {
+        true => write_or_keep(rest, note),
+        false => write_output_in_steps(rest, note, is_stopping),
+    };
+    let outcome = match written {
         Err(Cut::Stalled(count)) => {
             return term.cut_output(start + relay.map_or(count as u64, |_| 0), relay.is_none() || count == 0);
         }

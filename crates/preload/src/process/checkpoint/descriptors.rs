@@ -87,7 +87,7 @@ fn is_scripts(number: RawFd, status: &Stat) -> bool {
 }
 
 /// Whether moving one descriptor's offset moves the other's.
-fn share_offset(one: RawFd, other: RawFd) -> bool {
+pub(super) fn share_offset(one: RawFd, other: RawFd) -> bool {
     // Another rank may have that offset too, and be reading it.
     if let Some(answer) = compare(one, getpid(), other) {
         return answer;

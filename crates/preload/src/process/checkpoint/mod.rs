@@ -11,7 +11,7 @@ use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
 use crate::restart::{former_ids, inherited, inodes, termination};
-use crate::services::mappings;
+use crate::services::{mappings, output};
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
 use descriptors::Descriptors;
@@ -172,6 +172,7 @@ fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
     let capture = || {
         files::before_checkpoint();
         files::process_id::keep_if_known();
+        output::loan::give_back(descriptors::share_offset)?;
         let own = [CONTROL.load(Relaxed), files::socket(), bell];
         Ok((Surroundings::capture(termination::before_saving())?, Descriptors::capture(&own)?))
     };
@@ -263,6 +264,7 @@ fn come_back(
         former_ids::add(threads::renumbered().collect());
     }
     files::forget_socket();
+    output::loan::forget_refusal();
     crate::restart::KNOWS_COPIES.set(false);
     termination::forget();
     show_board();

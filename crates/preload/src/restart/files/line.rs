@@ -5,10 +5,11 @@ use crate::base::system_call::borrow;
 use crate::restart::{ask, connect, is_active, or_wait};
 use libc::SIG_BLOCK;
 use lockclock::runtime::{self, pause};
+use lockclock_sys::descriptor::receive_file;
 use lockclock_sys::warden::{self, Change, FromWorker, ToWorker, encode};
 use rustix::io::Errno;
 use std::ffi::OsString;
-use std::os::fd::RawFd;
+use std::os::fd::{OwnedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +22,13 @@ static LEASE_END: AtomicU64 = AtomicU64::new(0);
 
 pub fn socket() -> RawFd {
     *SOCKET.lock().expect("never poisoned")
+}
+
+/// Opens it now, since the process is about to be confined, and may then be forbidden to.
+pub fn connect_early() {
+    if is_active() {
+        pause::forbidden(|| runtime::privately(|| with_socket(drop)));
+    }
 }
 
 pub fn forget_socket() {
@@ -75,6 +83,15 @@ fn with_socket<R>(work: impl FnOnce(RawFd) -> R) -> R {
 /// Sends a message, and waits for the answer.
 pub(super) fn query(message: &FromWorker) -> ToWorker {
     with_socket(|socket| ask(socket, &encode(message)))
+}
+
+/// The same as [`query`], with the descriptor that follows a [`ToWorker::Lent`].
+pub(super) fn query_file(message: &FromWorker) -> (ToWorker, Option<OwnedFd>) {
+    with_socket(|socket| {
+        let answer = ask(socket, &encode(message));
+        let file = matches!(answer, ToWorker::Lent).then(|| receive_file(borrow(socket), &mut [0])).flatten();
+        (answer, file)
+    })
 }
 
 /// Sends one that is not answered.

@@ -17,8 +17,8 @@ mod stakes;
 mod writes;
 
 pub use inputs::{before_mapping, before_publishing};
-pub use line::{copies, forget_socket, hold_lease, socket};
-pub use own_output::gather_output;
+pub use line::{connect_early, copies, forget_socket, hold_lease, socket};
+pub use own_output::{gather_output, with_output_file};
 pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
 pub use writes::{Stores, storing, write_own};
@@ -161,7 +161,7 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         if is_refused_rename(call) {
             return Err(Errno::EXIST);
         } else if let Some(error) = runtime::privately(|| takes_nothing(call)) {
-            return Err(error);
+            return Err(filters_answer(call).unwrap_or(error));
         } else if call
             .taken_from()
             .is_some_and(|file| runtime::privately(|| inherited::is_used_up(file, drawn_before)))
@@ -235,6 +235,15 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         result
     };
     Signals(0).with(PAUSE_SIGNAL).during(SIG_BLOCK, || pause::forbidden(make))
+}
+
+/// The error that a seccomp filter gives for a removal or a rename. It sees no names, so the call is made without one.
+fn filters_answer(call: SystemCall) -> Option<Errno> {
+    let name = usize::from([SYS_unlinkat, SYS_renameat, SYS_renameat2].contains(&call.number));
+    // SAFETY: the kernel refuses a null name.
+    effects::is_confined()
+        .then(|| unsafe { call.with(name, 0) }.make_raw().err())?
+        .filter(|&it| it != Errno::FAULT)
 }
 
 /// Tells the warden whether another program may have come before an attempt, or may do what this one must not.

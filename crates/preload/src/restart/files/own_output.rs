@@ -1,7 +1,7 @@
 //! The calls by which a program looks at the file that takes its output. What waits for a checkpoint must be there first, or be counted.
 //! A child may look too, and what it prints on another machine than `main`'s must keep its place.
 
-use super::line::query;
+use super::line::{query, query_file};
 use super::looks;
 use crate::base::context::{Flag, is_child, is_deputy};
 use crate::base::signal_set::Signals;
@@ -13,7 +13,7 @@ use lockclock_sys::warden::{FromWorker, Occasion, ToWorker};
 use rustix::fs::{AtFlags, CWD, Stat, fstat, statat};
 use rustix::io::Errno;
 use std::ffi::{OsStr, OsString};
-use std::os::fd::RawFd;
+use std::os::fd::{OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Mutex;
@@ -105,6 +105,23 @@ fn try_to_gather(occasion: Occasion) -> Option<u64> {
 pub fn gather_output(occasion: Occasion) {
     let is_done = || pause::forbidden(|| try_to_gather(occasion).is_some());
     while is_active() && !Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_done) {}
+}
+
+/// If there is something to `find`, asks the warden for the output's own file, and has `take` use the answer before any checkpoint.
+pub fn with_output_file<T>(find: fn() -> Option<T>, take: fn(T, Option<OwnedFd>)) {
+    let is_done = || {
+        pause::forbidden(|| {
+            let Some(found) = find() else { return true };
+            match query_file(&FromWorker::BorrowOutput) {
+                (ToWorker::Gathered(None), _) => false,
+                (_, file) => {
+                    take(found, file);
+                    true
+                }
+            }
+        })
+    };
+    while !Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_done) {}
 }
 
 fn is_on_output(call: SystemCall) -> Option<bool> {

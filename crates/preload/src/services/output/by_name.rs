@@ -71,6 +71,7 @@ pub fn open(
     };
     // What has been printed must be there before the file is emptied, or read.
     super::flush_own();
+    super::real_file::before_reopening(number);
     Some(match make(call) {
         // libc's own stream cannot have another thread's descriptor.
         Err(Errno::NXIO | Errno::ACCESS) if me() == MAIN || !is_for_stream => {

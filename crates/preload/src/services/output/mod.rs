@@ -15,6 +15,7 @@
 
 pub mod by_name;
 mod held;
+pub mod loan;
 pub mod parked;
 pub mod real_file;
 mod reserved;
@@ -542,6 +543,7 @@ pub fn before_spawn() {
     files::before(lockclock_sys::warden::Change::Spawn);
     flush_own();
     files::gather_output(lockclock_sys::warden::Occasion::Spawn);
+    real_file::before_spawn();
     turns::before_spawn(me());
 }
 

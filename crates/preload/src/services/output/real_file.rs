@@ -2,10 +2,10 @@
 //! `--tag-output` it has a socket.
 //!
 //! A spool is a plain file: the kernel makes every call on it, and gives each opening its own offset and flags. Only what it cannot stand
-//! in for stops the job, which is a lock, and a read of bytes that it may not have.
+//! in for stops the job, which is a lock, and a read of bytes that it may not have. A job that has named no mode takes a [`loan`] instead.
 
-use super::{inodes, is_spools, jobs_inodes};
-use crate::base::context::{Flag, MAIN, is_rank};
+use super::{inodes, is_spools, jobs_inodes, loan};
+use crate::base::context::{Flag, MAIN, is_deputy, is_rank, me};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::remote::{self, Carried, descriptors};
@@ -46,6 +46,12 @@ pub fn before(call: SystemCall) -> Emulated {
     if !IS_SPOOLED.get() || descriptor < 0 {
         return None;
     }
+    if loan::is_possible() && is_lock(call) {
+        at_owner(descriptor, loan::take_for_lock, descriptor);
+    } else if loan::is_possible() && loan::is_needed_for(call) && descriptors::owner_of(descriptor).is_none()
+    {
+        loan::take_for(descriptor);
+    }
     match call.number {
         SYS_write | SYS_writev if descriptor == STDOUT_FILENO => await_room(),
         // That would take memory, which nothing frees beyond the end.
@@ -68,11 +74,32 @@ pub fn before_call_here(call: SystemCall) {
     use libc::*;
     let descriptor = call.arguments[0] as c_int;
     let is_on_spool = || IS_SPOOLED.get() && descriptor >= 0 && is_spools(borrow(descriptor));
+    if IS_SPOOLED.get() && descriptor >= 0 && is_deputy() && loan::is_possible() && loan::is_needed_for(call)
+    {
+        loan::take_for(descriptor);
+    }
     let reads = matches!(call.number, SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2);
     if !HAS_SOUGHT.get() && may_overwrite(call) && super::is_printer() && is_on_spool() {
         note_sought();
     } else if reads && MAY_BE_READ.get() && is_on_spool() && !is_whole(descriptor) {
         stop(format_args!("read /dev/stdout, of which only the last part is at hand; open its file by name"));
+    }
+}
+
+/// To be called before the program opens one of its streams by name.
+pub(super) fn before_reopening(descriptor: c_int) {
+    if IS_SPOOLED.get() && loan::is_possible() {
+        at_owner(descriptor, loan::take_for, descriptor);
+    }
+}
+
+/// A child has `main`'s descriptors, or on another machine those of its own thread's process.
+pub(super) fn before_spawn() {
+    if IS_SPOOLED.get() && loan::is_possible() {
+        loan::take();
+        if me() != MAIN {
+            runtime::on_private_stack(|| remote::try_ask(MAIN, |()| loan::take(), ()));
+        }
     }
 }
 

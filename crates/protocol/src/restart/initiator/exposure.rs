@@ -1,6 +1,7 @@
 //! Early checkpoints, for a job that has done what cannot be undone, and that any failure would end until its next.
 //!
 //! The first is taken as soon as no child runs. Each is paid for afterwards, by the same share of running time as the regular ones.
+//! In a job that has named no mode, output that is held calls for one too, since someone may be waiting for it.
 
 use super::{Initiator, MAX_GROWTH, RUN_PER_COST};
 use crate::restart::{Driver, Failure, Order, Over, State};
@@ -10,6 +11,8 @@ use std::time::Duration;
 const PROBE_GAP: Duration = Duration::from_millis(100);
 /// The least time after an attempt that something else was in the way of.
 const RETRY_GAP: Duration = Duration::from_secs(1);
+/// Output waits at least so long for a checkpoint of its own, so that a short job takes none.
+const OUTPUT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The account of the early checkpoints of one incarnation.
 #[derive(Default)]
@@ -18,11 +21,16 @@ pub(super) struct Early {
     pub count: u32,
     /// When the job has run for long enough to afford another.
     affordable_at: Duration,
+    /// The same for one that only output calls for, if it may be the first to have what the program has set up.
+    guessed_at: Duration,
+    /// When the workers began to run.
+    pub since: Duration,
 }
 
 impl Early {
     /// To be told of each attempt at a checkpoint, early or not, as it ends.
     pub fn charge(&mut self, now: Duration, cost: Duration, is_whole: bool) {
+        self.guessed_at = Duration::ZERO;
         self.affordable_at =
             now + (cost * RUN_PER_COST).max(if is_whole { Duration::ZERO } else { RETRY_GAP });
     }
@@ -39,26 +47,43 @@ impl<D: Driver> Initiator<'_, D> {
         interval: Duration,
         is_due: impl Fn(&mut State) -> bool,
     ) -> Result<bool, Over> {
-        let term = self.term;
+        let (term, rules) = (self.term, self.term.rules());
         let mut end = term.now().saturating_add(interval);
         loop {
             let (left, last) = (|| end.saturating_sub(term.now()), self.manifest.id);
-            let is_exposed =
-                |state: &State| term.rules().every.is_none() && state.run.exposed_in >= Some(last);
-            self.gather_until(left(), |state| is_due(state) || is_exposed(state)).await?;
-            if self.gather_until(left().min(self.early.delay(term.now())), &is_due).await? {
-                return Ok(true);
+            let is_exposed = |state: &State| rules.every.is_none() && state.run.exposed_in >= Some(last);
+            let holds_output =
+                |state: &State| rules.every.is_none() && rules.is_best_effort && !state.run.output.is_empty();
+            self.gather_until(left(), |state| is_due(state) || is_exposed(state) || holds_output(state))
+                .await?;
+            let is_for_output = !term.change(|state| is_exposed(state))?;
+            let mut delay = self.early.delay(term.now());
+            if is_for_output {
+                delay = delay.max(OUTPUT_PATIENCE).max(self.early.guessed_at.saturating_sub(term.now()));
+            }
+            let has_news = |state: &mut State| is_due(state) || is_for_output && is_exposed(state);
+            if self.gather_until(left().min(delay), has_news).await? {
+                match term.change(&is_due)? {
+                    true => return Ok(true),
+                    false => continue,
+                }
             } else if left().is_zero() {
                 return Ok(false);
-            } else if term.change(|state| state.run.is_still)? || self.ask(Order::Probe).await?.is_err() {
+            } else if term.change(|state| state.run.is_still)?
+                || self.ask(Order::Probe).await?.is_err()
+                || is_for_output && !self.can_afford_first().await?
+            {
                 continue;
             }
             let start = term.now();
             // What is in the way for long is told of at the next regular attempt.
-            let is_whole = match self.take_checkpoint(false, false).await {
-                Ok(()) => true,
+            let is_whole = match self.take_checkpoint(false, is_for_output).await {
+                Ok(()) => self.note_attempt(None).map(|()| true)?,
                 Err(Failure::Over) => return Err(Over),
-                Err(Failure::Obstacle(_)) => self.ask(Order::Abandon).await.map(|_| false)?,
+                Err(Failure::Obstacle(what)) => {
+                    let _ = self.ask(Order::Abandon).await?;
+                    self.note_attempt(Some(&what)).map(|()| false)?
+                }
             };
             let cost = term.now() - start;
             self.early.charge(term.now(), cost, is_whole);
@@ -67,6 +92,14 @@ impl<D: Driver> Initiator<'_, D> {
                 end = end.max(term.now() + (cost * RUN_PER_COST).min(interval * MAX_GROWTH));
             }
         }
+    }
+
+    /// Until the first regular checkpoint, the last one's cost says little about the next.
+    async fn can_afford_first(&mut self) -> Result<bool, Over> {
+        if self.manifest.cost.count == self.early.count {
+            self.early.guessed_at = self.early.since + self.guess_cost().await? * RUN_PER_COST;
+        }
+        Ok(self.manifest.cost.count != self.early.count || self.early.guessed_at <= self.term.now())
     }
 }
 

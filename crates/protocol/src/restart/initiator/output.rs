@@ -130,12 +130,19 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, start) = (self.term, self.term.now());
         loop {
             let left = patience.saturating_sub(term.now() - start);
+            let setbacks = Some(self.setbacks).filter(|_| term.rules().is_best_effort);
+            let must_give_way = |state: &State| setbacks.is_some_and(|it| it.must_give_way(state));
             let look = |state: &mut State| match is_due(state) {
-                false => (!state.run.gatherings.is_empty()).then_some(false),
+                false => (!state.run.gatherings.is_empty() || must_give_way(state)).then_some(false),
                 true => Some(true),
             };
             match term.watch(left, look).await? {
-                Some(false) if !left.is_zero() => self.gather().await?,
+                Some(false) if !left.is_zero() => {
+                    self.gather().await?;
+                    if setbacks.is_some() {
+                        self.give_way().await?;
+                    }
+                }
                 found => return Ok(found == Some(true)),
             }
         }
@@ -178,8 +185,14 @@ impl<D: Driver> Initiator<'_, D> {
         } else if !is_barred {
             term.bar(HAS_LOOKED)?;
         }
-        Arc::make_mut(&mut manifest.output).extend(output);
         Arc::make_mut(&mut manifest.rewrites).extend(rewrites);
+        self.show_unsaved(output).await
+    }
+
+    /// Shows output that no checkpoint has. Every member must know that the job cannot go back.
+    pub(super) async fn show_unsaved(&mut self, output: Vec<u8>) -> Result<(), Over> {
+        let (term, manifest) = (self.term, &mut self.manifest);
+        Arc::make_mut(&mut manifest.output).extend(output);
         manifest.unfinished = if term.rules().needs_whole_lines { unfinished(&manifest.output) } else { 0 };
         manifest.note_output();
         self.show().await

@@ -25,13 +25,19 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(())
     }
 
-    /// Hears the members' complaints, and tells whether the job is to regroup. That need not wait if it `is_time` for a checkpoint anyway.
-    pub(super) fn must_regroup(&mut self, is_time: bool) -> Result<bool, Over> {
+    /// If a member is starved, finds out whether the others wait for it.
+    pub(super) async fn hear_complaint(&mut self) -> Result<(), Over> {
         let (term, rules, pause) = (self.term, self.term.rules(), self.manifest.cost.pause);
-        for (from, percent) in term.change(|state| std::mem::take(&mut state.run.complaints))? {
-            let verdict =
-                self.stragglers.handle_complaint(from, percent, rules.job.machines, pause, term.now());
-            let Some(Verdict { machine, percent, is_drained }) = verdict else { continue };
+        if !term.change(|state| std::mem::take(&mut state.run.has_complaint))?
+            || !self.stragglers.wants_paces(term.now())
+        {
+            return Ok(());
+        }
+        let (now, reports) = (term.now(), self.ask(Order::Pace).await?.unwrap_or_default());
+        let paces = term.incarnation().members.iter().copied().zip(reports.iter().map(|it| it.pace));
+        for Verdict { machine, percent, is_drained } in
+            self.stragglers.handle_paces(paces, rules.job.machines, pause, now)
+        {
             let now_drained = |state: &mut State| {
                 state.objection_to_leaving(machine, rules.has_head).is_none()
                     && state.run.calls.leavers.insert(machine)
@@ -41,6 +47,12 @@ impl<D: Driver> Initiator<'_, D> {
                 self.pause_patience = if is_drained { STARVED_PAUSE_PATIENCE } else { self.pause_patience };
             }
         }
+        Ok(())
+    }
+
+    /// Whether the job is to regroup. That need not wait if it `is_time` for a checkpoint anyway.
+    pub(super) fn must_regroup(&self, is_time: bool) -> Result<bool, Over> {
+        let (term, rules) = (self.term, self.term.rules());
         let now = term.now();
         term.change(|state| {
             if is_time {
