@@ -66,6 +66,11 @@ fn the_constructs_work_in_cpp() {
 }
 
 #[test]
+fn a_single_may_wait_for_a_later_one() {
+    is_right("singles.c", &[], "");
+}
+
+#[test]
 fn the_format_that_main_sets_describes_every_thread() {
     is_right("affinity_format.c", &[], "");
 }

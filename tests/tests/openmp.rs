@@ -424,6 +424,11 @@ fn any_fortran_thread_can_seed_the_program_read_its_input_and_run_a_command() {
 }
 
 #[test]
+fn a_single_may_wait_for_a_later_one() {
+    Program::new("singles.c").compare("", "").success();
+}
+
+#[test]
 fn a_section_may_wait_for_a_later_one() {
     Program::new("neighbours.c").is_right();
 }
@@ -447,6 +452,16 @@ fn a_task_knows_that_it_is_explicit() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/openmp/explicit_tasks.c", &["-fopenmp"]);
     assert_eq!(sandbox.run("run -- ./explicit_tasks").success(), "0 1 0\n");
+}
+
+#[test]
+fn each_thread_displays_where_it_runs_once() {
+    let mut program = Program::new("singles.c");
+    program.variables = "OMP_NUM_THREADS=4 OMP_DISPLAY_AFFINITY=true OMP_AFFINITY_FORMAT=is:%0.2n/%N";
+    let job = program.run("", "");
+    let mut lines = Vec::from_iter(job.stderr.lines().filter(|line| line.starts_with("is:")));
+    lines.sort();
+    assert_eq!(lines, ["is:00/4", "is:01/4", "is:02/4", "is:03/4"]);
 }
 
 #[test]

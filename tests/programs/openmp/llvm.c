@@ -40,6 +40,13 @@ static void alone(void) {
     report("alone", results, MOST_THREADS);
 }
 
+/* libomp aborts if it is started in two threads. */
+static void places(void) {
+#pragma omp parallel
+    results[omp_get_thread_num()] = omp_get_proc_bind() + omp_get_max_task_priority() + omp_is_initial_device() + (omp_get_wtime() * omp_get_wtick() > 0);
+    report("places", results, MOST_THREADS);
+}
+
 static void static_loops(void) {
     for (int count = 0; count < 15; count++) {
         long last = -1;
@@ -130,6 +137,8 @@ static void copies(void) {
     {
         results[20 + omp_get_thread_num()] = own[0] + own[1];
 #pragma omp barrier
+#pragma omp single nowait
+        results[40] = 1;
 #pragma omp single copyprivate(own)
         own[2] = 77;
         results[30 + omp_get_thread_num()] = own[2];
@@ -162,6 +171,7 @@ int main(int count, char **words) {
     copies();
     arguments();
     alone();
+    places();
     static_loops();
     wavefronts();
     tasks();

@@ -1,83 +1,95 @@
-//! `omp_capture_affinity` and `omp_display_affinity`. The program's own runtime knows nothing of teams here, so it is given a format in which their fields are
-//! filled in already.
+//! `omp_capture_affinity`, `omp_display_affinity` and `OMP_DISPLAY_AFFINITY`, which tell where each thread runs.
 
-use super::exports::{self, exports};
+use super::exports::{exports, is_llvms};
 use super::queries::{
     omp_get_ancestor_thread_num, omp_get_level, omp_get_num_teams, omp_get_num_threads, omp_get_team_num,
     omp_get_thread_num,
 };
 use crate::base::commons::{Place, Record};
+use crate::base::context::Solo;
 use crate::heap;
-use libc::{c_char, c_int, c_void};
-use lockclock::interpose::Next;
+use libc::{c_char, c_int};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
-use std::mem::transmute;
+use std::os::unix::ffi::OsStringExt;
 
 type Text = *const c_char;
 
-/// A function of libgomp's, and the same of libomp's.
-type Either = [Next; 2];
-
-static CAPTURE: Either = [Next::new("omp_capture_affinity\0"), Next::new("ompc_capture_affinity\0")];
-static DISPLAY: Either = [Next::new("omp_display_affinity\0"), Next::new("ompc_display_affinity\0")];
-static GET_FORMAT: Either = [Next::new("omp_get_affinity_format\0"), Next::new("ompc_get_affinity_format\0")];
-static GET_FORTRANS_FORMAT: Either = [const { Next::new("omp_get_affinity_format_\0") }; 2];
-static SET_FORMAT: Either = [Next::new("omp_set_affinity_format\0"), Next::new("ompc_set_affinity_format\0")];
-
-fn original(function: &Either) -> *mut c_void {
-    exports::original(&function[usize::from(exports::is_llvms())])
+unsafe extern "C" {
+    static stdout: *mut libc::FILE;
+    static stderr: *mut libc::FILE;
 }
 
 /// The format that the program has last set, in the shared heap.
 // SAFETY: null means that it has set none.
 static FORMAT: Record<Text> = unsafe { Record::at(Place::AffinityFormat) };
+/// The size of the team that this thread has last displayed, and its number there, for each level of nesting.
+static DISPLAYED: Solo<BTreeMap<c_int, [c_int; 2]>> = Solo::new();
 
-/// Gives this process's runtime that format, and then calls one of its functions that get it.
-unsafe fn get_by(function: &Either, buffer: *mut u8, room: usize) -> usize {
-    // SAFETY: those are their types, a format is never freed, and the caller owes a buffer with that room.
-    unsafe {
-        if let Some(format) = Some(FORMAT.pointer().read()).filter(|it| !it.is_null()) {
-            transmute::<*mut _, unsafe extern "C" fn(Text)>(original(&SET_FORMAT))(format);
-        }
-        transmute::<*mut _, unsafe extern "C" fn(*mut u8, usize) -> usize>(original(function))(buffer, room)
+fn format() -> Vec<u8> {
+    let usual = || match is_llvms() {
+        true => "OMP: pid %P tid %i thread %n bound to OS proc set {%A}".into(),
+        false => "level %L thread %i affinity %A".into(),
+    };
+    // SAFETY: a format is never freed.
+    match unsafe { FORMAT.pointer().read().as_ref().map(|set| CStr::from_ptr(set)) } {
+        Some(set) => set.to_bytes().into(),
+        None => std::env::var_os("OMP_AFFINITY_FORMAT").unwrap_or_else(usual).into_vec(),
     }
 }
 
-unsafe extern "C" fn get_format(buffer: *mut u8, room: usize) -> usize {
-    // SAFETY: our caller has promised what the runtime's function asks.
-    unsafe { get_by(&GET_FORMAT, buffer, room) }
+fn set(format: &[u8]) {
+    // SAFETY: the program orders its uses, as it must natively.
+    unsafe { FORMAT.pointer().write(heap::copy_of(&[format, b"\0"].concat()).cast()) }
 }
 
-unsafe extern "C" fn get_format_for_fortran(buffer: *mut u8, room: usize) -> usize {
-    // SAFETY: as above.
-    unsafe { get_by(&GET_FORTRANS_FORMAT, buffer, room) }
+/// Such as `0-3,8`.
+fn cores() -> String {
+    let set = sched_getaffinity(None).unwrap_or_default();
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)));
+    let run = |run: &[usize]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    Vec::from_iter(cores.chunk_by(|one, next| one + 1 == *next).map(run)).join(",")
 }
 
-unsafe extern "C" fn set_format(format: Text) {
-    // SAFETY: as above.
-    unsafe { FORMAT.pointer().write(heap::copy_of(CStr::from_ptr(format).to_bytes_with_nul()).cast()) }
+fn value_of(field: &[u8]) -> String {
+    match field {
+        b"n" | b"{thread_num}" => omp_get_thread_num().to_string(),
+        b"N" | b"{num_threads}" => omp_get_num_threads().to_string(),
+        b"L" | b"{nesting_level}" => omp_get_level().to_string(),
+        b"a" | b"{ancestor_tnum}" => omp_get_ancestor_thread_num(omp_get_level() - 1).to_string(),
+        b"t" | b"{team_num}" => omp_get_team_num().to_string(),
+        b"T" | b"{num_teams}" => omp_get_num_teams().to_string(),
+        b"H" | b"{host}" => rustix::system::uname().nodename().to_string_lossy().into(),
+        b"P" | b"{process_id}" => as_program::<c_int>(c"getpid").to_string(),
+        b"i" | b"{native_thread_id}" if is_llvms() => as_program::<c_int>(c"gettid").to_string(),
+        b"i" | b"{native_thread_id}" => format!("{:#x}", as_program::<usize>(c"pthread_self")),
+        b"A" | b"{thread_affinity}" => cores(),
+        b"%" => "%".into(),
+        _ => "undefined".into(),
+    }
 }
 
-unsafe extern "C" fn set_format_for_fortran(format: *const u8, length: usize) {
-    // SAFETY: it has that length.
-    unsafe { set_format(from_fortran(format, length).as_ptr()) }
+/// The function of libc's that the program has under this name.
+fn programs(name: &CStr) -> *mut libc::c_void {
+    // SAFETY: the name is a C string.
+    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }
 }
 
-fn value_of(field: &[u8]) -> Option<c_int> {
-    Some(match field {
-        b"n" | b"{thread_num}" => omp_get_thread_num(),
-        b"N" | b"{num_threads}" => omp_get_num_threads(),
-        b"L" | b"{nesting_level}" => omp_get_level(),
-        b"a" | b"{ancestor_tnum}" => omp_get_ancestor_thread_num(omp_get_level() - 1),
-        b"t" | b"{team_num}" => omp_get_team_num(),
-        b"T" | b"{num_teams}" => omp_get_num_teams(),
-        _ => return None,
-    })
+/// Calls one that takes no argument.
+fn as_program<R>(name: &CStr) -> R {
+    // SAFETY: each that is named here has that type.
+    unsafe { std::mem::transmute::<*mut _, extern "C" fn() -> R>(programs(name))() }
 }
 
-/// Fills the fields of teams in. A field is `%`, perhaps `0` and `.` and a width, and then a letter or a name in braces.
-fn fill_in(mut format: &[u8]) -> CString {
-    let mut filled = Vec::new();
+/// Fills a format's fields in, or those of the program's if it is empty. A field is `%`, perhaps `0` and `.` and a width, and then a letter
+/// or a name in braces.
+fn fill_in(given: &[u8]) -> Vec<u8> {
+    let whole = if given.is_empty() { format() } else { given.into() };
+    let (mut format, mut filled) = (&whole[..], Vec::new());
     while let Some(start) = format.iter().position(|&byte| byte == b'%') {
         filled.extend(&format[..start]);
         let rest = &format[start + 1..];
@@ -88,90 +100,120 @@ fn fill_in(mut format: &[u8]) -> CString {
             .iter()
             .filter(|it| it.is_ascii_digit())
             .fold(0, |high, it| 10 * high + usize::from(it - b'0'));
-        match value_of(field) {
-            Some(value) if style.starts_with(b"0.") => filled.extend(format!("{value:0width$}").bytes()),
-            Some(value) if style.starts_with(b".") => filled.extend(format!("{value:>width$}").bytes()),
-            Some(value) => filled.extend(format!("{value:<width$}").bytes()),
-            None => filled.extend([b"%", style, field].concat()),
-        }
+        let value = value_of(field);
+        filled.extend(
+            match value.parse::<i64>() {
+                Ok(number) if style.starts_with(b"0.") => format!("{number:0width$}"),
+                _ if style.contains(&b'.') => format!("{value:>width$}"),
+                _ => format!("{value:<width$}"),
+            }
+            .bytes(),
+        );
         format = &rest[field.len()..];
     }
     filled.extend(format);
-    CString::new(filled).unwrap_or_default()
+    filled
 }
 
-/// The format that the runtime is to use for the one given. An empty one stands for the program's.
-fn prepare(given: &[u8]) -> CString {
-    if !given.is_empty() {
-        return fill_in(given);
-    }
-    // SAFETY: the buffer has that length.
+fn display(format: &[u8]) {
+    let line = CString::new([&fill_in(format)[..], b"\n"].concat()).unwrap_or_default();
+    // SAFETY: that is the function's type, and the streams are libc's.
     unsafe {
-        let mut format = vec![0; get_format(std::ptr::null_mut(), 0) + 1];
-        let length = get_format(format.as_mut_ptr(), format.len()).min(format.len() - 1);
-        fill_in(&format[..length])
+        let put =
+            std::mem::transmute::<*mut _, unsafe extern "C" fn(Text, *mut libc::FILE)>(programs(c"fputs"));
+        put(line.as_ptr(), if is_llvms() { stdout } else { stderr });
+    }
+}
+
+/// For a thread that begins a region under `OMP_DISPLAY_AFFINITY`.
+pub fn display_if_changed() {
+    let (level, place) = (omp_get_level(), [omp_get_num_threads(), omp_get_thread_num()]);
+    if DISPLAYED.with(|displayed| displayed.insert(level, place)) != Some(place) {
+        display(&[]);
     }
 }
 
 /// # Safety
 /// It must be null or a C string.
-unsafe fn bytes<'a>(text: Text) -> &'a [u8] {
+unsafe fn from_c<'a>(text: Text) -> &'a [u8] {
     // SAFETY: the caller's promise.
     if text.is_null() { &[] } else { unsafe { CStr::from_ptr(text) }.to_bytes() }
 }
 
-unsafe extern "C" fn capture(buffer: *mut u8, room: usize, format: Text) -> usize {
+/// # Safety
+/// It must have that length.
+unsafe fn from_fortran<'a>(text: *const u8, length: usize) -> &'a [u8] {
+    // SAFETY: the caller's promise.
+    if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(text, length) } }
+}
+
+/// Gives the text's length. C's text ends with a zero, and Fortran's is padded with blanks.
+///
+/// # Safety
+/// The buffer must be null, or have that room.
+unsafe fn give<const IN_C: bool>(text: &[u8], buffer: *mut u8, room: usize) -> usize {
+    if room > 0 && !buffer.is_null() {
+        let length = text.len().min(room - usize::from(IN_C));
+        // SAFETY: the caller's promise.
+        unsafe {
+            buffer.copy_from_nonoverlapping(text.as_ptr(), length);
+            if IN_C {
+                buffer.add(length).write(0)
+            } else {
+                buffer.add(length).write_bytes(b' ', room - length)
+            }
+        }
+    }
+    text.len()
+}
+
+unsafe extern "C" fn get_format<const IN_C: bool>(buffer: *mut u8, room: usize) -> usize {
     // SAFETY: our caller has promised what the runtime's function asks.
-    unsafe {
-        let real =
-            transmute::<*mut _, unsafe extern "C" fn(*mut u8, usize, Text) -> usize>(original(&CAPTURE));
-        real(buffer, room, prepare(bytes(format)).as_ptr())
-    }
+    unsafe { give::<IN_C>(&format(), buffer, room) }
 }
 
-unsafe extern "C" fn display(format: Text) {
+unsafe extern "C" fn set_format(format: Text) {
     // SAFETY: as above.
-    unsafe {
-        transmute::<*mut _, unsafe extern "C" fn(Text)>(original(&DISPLAY))(prepare(bytes(format)).as_ptr())
-    }
+    set(unsafe { from_c(format) })
 }
 
-/// Fortran's strings have lengths, and are padded with blanks.
+unsafe extern "C" fn set_format_for_fortran(format: *const u8, length: usize) {
+    // SAFETY: as above.
+    set(unsafe { from_fortran(format, length) })
+}
+
+unsafe extern "C" fn capture(buffer: *mut u8, room: usize, format: Text) -> usize {
+    // SAFETY: as above.
+    unsafe { give::<true>(&fill_in(from_c(format)), buffer, room) }
+}
+
 unsafe extern "C" fn capture_for_fortran(
     buffer: *mut u8,
     format: *const u8,
     room: usize,
     length: usize,
-) -> c_int {
-    let mut text = vec![0; room + 1];
-    // SAFETY: both have those lengths.
-    unsafe {
-        let needed = capture(text.as_mut_ptr(), text.len(), from_fortran(format, length).as_ptr());
-        text[needed.min(room)..].fill(b' ');
-        buffer.copy_from_nonoverlapping(text.as_ptr(), room);
-        needed as c_int
-    }
+) -> usize {
+    // SAFETY: as above.
+    unsafe { give::<false>(&fill_in(from_fortran(format, length)), buffer, room) }
+}
+
+unsafe extern "C" fn display_for_c(format: Text) {
+    // SAFETY: as above.
+    display(unsafe { from_c(format) })
 }
 
 unsafe extern "C" fn display_for_fortran(format: *const u8, length: usize) {
-    // SAFETY: it has that length.
-    unsafe { display(from_fortran(format, length).as_ptr()) }
-}
-
-/// # Safety
-/// It must have that length.
-unsafe fn from_fortran(text: *const u8, length: usize) -> CString {
-    // SAFETY: the caller's promise.
-    CString::new(Vec::from_iter((0..length).map(|index| unsafe { *text.add(index) }))).unwrap_or_default()
+    // SAFETY: as above.
+    display(unsafe { from_fortran(format, length) })
 }
 
 exports! {
-    get_format: omp_get_affinity_format, ompc_get_affinity_format;
+    get_format::<true>: omp_get_affinity_format, ompc_get_affinity_format;
     set_format: omp_set_affinity_format, ompc_set_affinity_format;
-    get_format_for_fortran: omp_get_affinity_format_;
+    get_format::<false>: omp_get_affinity_format_;
     set_format_for_fortran: omp_set_affinity_format_;
     capture: omp_capture_affinity, ompc_capture_affinity;
-    display: omp_display_affinity, ompc_display_affinity;
+    display_for_c: omp_display_affinity, ompc_display_affinity;
     capture_for_fortran: omp_capture_affinity_;
     display_for_fortran: omp_display_affinity_;
 }

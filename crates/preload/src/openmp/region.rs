@@ -6,7 +6,7 @@ use super::loops::{self, Plan};
 use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
-use super::{Body, Task};
+use super::{Body, Task, affinity};
 use crate::base::single_thread;
 use crate::remote::sleepers;
 use lockclock::runtime;
@@ -39,6 +39,9 @@ impl Region {
             runtime::note_region(self.address(), false);
         }
         self.task_of(number).run(|| {
+            if self.settings.displays_affinity {
+                affinity::display_if_changed();
+            }
             self.first_loop.inspect(|&plan| loops::begin(plan));
             (self.call)(self.body);
             // The last barrier has no call of its own, and is named as if by one at the body's first byte.

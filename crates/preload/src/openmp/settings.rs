@@ -22,6 +22,7 @@ pub struct Settings {
     pub max_active_levels: usize,
     /// Whether a team may be smaller than was asked. It never is.
     pub dynamic: bool,
+    pub displays_affinity: bool,
     /// For `schedule(runtime)`.
     pub schedule: Schedule,
     pub stack_bytes: Option<usize>,
@@ -55,6 +56,7 @@ impl Settings {
                 .unwrap_or(if is_nested { usize::MAX } else { 1 })
                 .min(MAX_ACTIVE_LEVELS),
             dynamic: read("OMP_DYNAMIC", boolean).unwrap_or(false),
+            displays_affinity: read("OMP_DISPLAY_AFFINITY", boolean).unwrap_or(false),
             schedule: read("OMP_SCHEDULE", schedule).unwrap_or_else(usual_schedule),
             stack_bytes: ["OMP_STACKSIZE", "GOMP_STACKSIZE", "KMP_STACKSIZE"]
                 .into_iter()
@@ -146,7 +148,7 @@ fn schedule(text: &str) -> Option<Schedule> {
         "auto" => Kind::Auto,
         _ => return None,
     };
-    let monotonic = modifier == "monotonic" || modifier.is_empty() && kind == Kind::Static;
+    let monotonic = modifier == "monotonic" || modifier.is_empty() && kind == Kind::Static && !is_llvms();
     Some(Schedule { monotonic, ..Schedule::new(kind, chunk.parse().ok()?) })
 }
 

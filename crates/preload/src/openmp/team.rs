@@ -45,6 +45,17 @@ pub struct History {
     pub meetings: u64,
     pub next_turn: Turn,
     pub deals: decks::History,
+    /// How many `single`s have followed which meeting.
+    singles: (u64, u64),
+}
+
+impl History {
+    /// Counts a `single`, and gives the number of earlier ones since the last meeting.
+    pub fn next_single(&mut self) -> u64 {
+        let earlier = if self.singles.1 == self.meetings { self.singles.0 } else { 0 };
+        self.singles = (earlier + 1, self.meetings);
+        earlier
+    }
 }
 
 static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new();
@@ -112,10 +123,14 @@ impl Team {
 
     /// A barrier that brings every member what the leader has composed.
     pub fn broadcast<T: Copy>(self, compose: impl FnOnce() -> T) -> T {
+        self.relay(self.is_leader().then(compose))
+    }
+
+    /// The same for what any one member has `composed`.
+    pub fn relay<T: Copy>(self, composed: Option<T>) -> T {
         const { assert!(size_of::<T>() <= size_of::<Mailbox>() && align_of::<T>() <= align_of::<Mailbox>()) };
-        let composed = self.is_leader().then(compose);
         if self.is_alone() {
-            return composed.expect("it is the leader");
+            return composed.expect("nobody else sends");
         }
         let letter = self.next_mailbox().cast::<T>();
         // SAFETY: the mailbox is this barrier's, a `T` fits, and every member expects one.

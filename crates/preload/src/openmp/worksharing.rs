@@ -7,6 +7,7 @@ use super::loops::{self, Ordering, Plan};
 use super::region::Region;
 use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;
+use super::team::History;
 use super::{Body, Function, allocate, free, team, with_task};
 use libc::c_void;
 use lockclock_protocol::posted::Meeting;
@@ -124,14 +125,16 @@ extern "C" fn start_scope(reductions: Reductions) {
     share(reductions, None);
 }
 
-/// The leader runs every `single`, so nobody has to ask, and what it writes there stays on one machine.
-extern "C" fn start_single() -> bool {
-    team().is_leader()
+/// The leader runs a `single`, so nobody has to ask, and what it writes there stays on one machine. But one with `nowait` may wait for a
+/// later one. So those between two barriers go round the team.
+pub extern "C" fn start_single() -> bool {
+    let team = team();
+    team.is_alone() || team.history(History::next_single) % u64::from(team.size) == u64::from(team.number)
 }
 
 /// Gives the leader null, and the others what it passes to [`end_copying_single`].
 extern "C" fn start_copying_single() -> *mut c_void {
-    if start_single() { std::ptr::null_mut() } else { team().receive() }
+    if team().is_leader() { std::ptr::null_mut() } else { team().receive() }
 }
 
 extern "C" fn end_copying_single(variables: *mut c_void) {

@@ -52,7 +52,7 @@ impl Object {
         tables.chain(dynamic).any(|table| segment.contains(&table))
     }
 
-    fn relocations(&self) -> impl Iterator<Item = &Elf64_Rela> {
+    pub(super) fn relocations(&self) -> impl Iterator<Item = &Elf64_Rela> {
         self.table::<Elf64_Rela>(DT_RELA, DT_RELASZ).iter().chain(self.table(DT_JMPREL, DT_PLTRELSZ))
     }
 

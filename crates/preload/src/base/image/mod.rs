@@ -305,12 +305,14 @@ impl Object {
         unsafe { std::slice::from_raw_parts(start as *const Elf64_Sym, count) }
     }
 
-    /// Only the hash tables tell.
+    /// The hash tables tell. But GNU's is empty in a file that defines nothing, and then the relocations name all that matter.
     fn symbol_count(&self) -> Option<usize> {
         let table = |tag| self.loaded_from(self.address(tag)?);
         let count = match table(DT_GNU_HASH) {
             Some(table) => {
-                GnuHashTable::<Elf>::parse(NativeEndian, table).ok()?.symbol_table_length(NativeEndian)?
+                let hashed =
+                    GnuHashTable::<Elf>::parse(NativeEndian, table).ok()?.symbol_table_length(NativeEndian);
+                hashed.or_else(|| self.relocations().map(|it| (it.r_info >> u32::BITS) as u32 + 1).max())?
             }
             None => HashTable::<Elf>::parse(NativeEndian, table(DT_HASH)?).ok()?.symbol_table_length(),
         };

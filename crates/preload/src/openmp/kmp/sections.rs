@@ -3,8 +3,9 @@
 use super::{Source, Thread};
 use crate::atomics::posted;
 use crate::openmp::exports::{exports, nothing};
-use crate::openmp::worksharing::barrier;
-use crate::openmp::{locks, team};
+use crate::openmp::worksharing::{barrier, start_single};
+use crate::openmp::{locks, team, with_task};
+use crate::services::thread_locals;
 use libc::c_void;
 use std::arch::naked_asm;
 
@@ -46,18 +47,26 @@ extern "C" fn is_chosen(_: Source, _: Thread, filter: u32) -> i32 {
     (team().number == filter).into()
 }
 
-/// The leader has run the `single`. Its `variables` must last until all have copied them.
-unsafe extern "C" fn copy_leaders(
+extern "C" fn begin_single() -> i32 {
+    start_single().into()
+}
+
+/// The `variables` of the thread that has run a `single` must last until all have copied them. They may be thread-local.
+unsafe extern "C" fn copy_to_all(
     _: Source,
     _: Thread,
     _bytes: usize,
     variables: *mut c_void,
     copy: unsafe extern "C" fn(*mut c_void, *mut c_void),
+    has_run: i32,
 ) {
-    let leaders = team().broadcast(|| variables);
-    if !team().is_leader() {
+    let (source, its_locals) = team().relay((has_run != 0).then(|| (variables, thread_locals::own())));
+    if has_run == 0 {
+        let lend = |locals| with_task(|task| std::mem::replace(&mut task.lineage.thread_locals, locals));
+        let leaders = lend(its_locals);
         // SAFETY: the compiler has made that function for two such lists.
-        unsafe { copy(variables, leaders) };
+        unsafe { copy(variables, source) };
+        lend(leaders);
     }
     barrier();
 }
@@ -75,9 +84,10 @@ exports! {
     begin_merge: __kmpc_reduce, __kmpc_reduce_nowait;
     locks::end_atomic: __kmpc_end_reduce_nowait;
     end_merge_and_wait: __kmpc_end_reduce;
-    is_leader: __kmpc_single, __kmpc_master;
+    begin_single: __kmpc_single;
+    is_leader: __kmpc_master;
     is_chosen: __kmpc_masked;
-    copy_leaders: __kmpc_copyprivate;
+    copy_to_all: __kmpc_copyprivate;
     flush: __kmpc_flush;
     nothing: __kmpc_end_single, __kmpc_end_master, __kmpc_end_masked, __kmpc_scope, __kmpc_end_scope, __kmpc_cancel,
         __kmpc_cancellationpoint;
