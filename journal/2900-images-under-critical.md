@@ -21,6 +21,11 @@ That thread may hold another `critical`, for which an earlier part of the same l
 The wrapper proves 12 of the 14 forms that were tried, in C, C++ and Fortran, from `-O2` to `-O3 -march=native`. It misses an assignment to a whole allocatable array, which may call `realloc`, and a counter that GCC keeps in a register.
 Vectors of fused updates had never been proved, and are now posted 16 bytes at a time.
 
+## A wrong guess
+
+A section that had missed an update was at first only found at its end, or whenever its loads had doubled. We took what it computed meanwhile for harmless. A review at once had `fold[i] += w[i]`, followed by `image[i] += t[i] / fold[i]`, die of SIGFPE.
+To catch the signal would have left wild loads, and the runtime's own stops. So no such load is made any more. Each instruction has a window that is free of targets, and a thread with new targets waits for the sections that began without knowing of them.
+
 ## What it gains
 
 `gradient --shots 96 --batch 48 --stack 1`, on 12 emulated machines of two threads with `--link 2ms,200M`, on a quiet machine of 32 cores. Single runs, on two rentals whose native times were 4.3 and 3.7 s.
@@ -32,6 +37,5 @@ Vectors of fused updates had never been proved, and are now posted 16 bytes at a
 
 ## What is left
 
-- A section that has missed an update of its own is found each time that its loads have doubled. So a loop that only such an update would end runs up to twice as far as natively before it is dropped, and could load beyond an array meanwhile.
 - The arbiter has unit tests and whole programs, but is not under the simulator, which has no RPCs.
 - Each thread sends its whole image. Integers, and floats under `-ffast-math`, could be summed within a node first.

@@ -131,7 +131,17 @@ fn images_are_added_under_critical_without_the_lock() {
 
 #[test]
 fn a_section_that_loads_what_another_changes_gives_a_native_answer() {
-    let stories = ["crossed", "tangled", "endless", "counted", "swapped", "nested", "private_target"];
+    let stories = [
+        "crossed",
+        "tangled",
+        "endless",
+        "counted",
+        "swapped",
+        "nested",
+        "private_target",
+        "divided",
+        "torn",
+    ];
     for (flags, mode) in ["-O2", "-O3 -march=native"].into_iter().zip(MODES) {
         let sandbox = Sandbox::new();
         let program = compile(&sandbox, "posted_readers.c", flags);

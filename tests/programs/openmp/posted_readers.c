@@ -176,6 +176,50 @@ static void private_target(void) {
     CHECK(pair[0] == 1 + TEAM);
 }
 
+APART static void add_by_fold(long *image, long *fold, const long *trace, long count) {
+    CRITICAL {
+        for (long i = 0; i < count; i++) fold[i] += 1;
+        for (long i = 0; i < count; i++) image[i] += trace[i] / fold[i];
+    }
+}
+
+/* It would divide by zero if it loaded a word without its own update. */
+static void divided(void) {
+    static long image[DEPTH], fold[DEPTH], trace[DEPTH];
+    for (int i = 0; i < DEPTH; i++) trace[i] = 60;
+#pragma omp parallel num_threads(3)
+    add_by_fold(image, fold, trace, DEPTH);
+    for (int i = 0; i < DEPTH; i++) CHECK(image[i] == 60 + 30 + 20);
+}
+
+APART static void count_both(long *pair) {
+    CRITICAL pair[0]++, pair[1]++;
+}
+
+APART static void add_by_pair(long *image, const long *pair, const long *trace, long count) {
+    CRITICAL {
+        long first = pair[0];
+        for (long i = 0; i < count; i++) image[i] += trace[i] / (1 + first - pair[1]);
+    }
+}
+
+/* And here if another's section were applied between two of its loads, as the atomic load has that be. */
+static void torn(void) {
+    long count = 10 * pixels, *image = calloc(count, sizeof *image), *trace = calloc(count, sizeof *trace);
+    static long pair[2];
+    trace[count - 1] = 7;
+#pragma omp parallel
+    if (ME == 3) {
+        add_by_pair(image, pair, trace, count);
+    } else if (ME == 2) {
+        long seen;
+        usleep(10000);
+        count_both(pair);
+        PRAGMA(omp atomic read) seen = done;
+    }
+    CHECK(image[count - 1] == 7 && pair[1] == 1);
+}
+
 static void images_until_told(void) {
     float *image = calloc(pixels, sizeof *image);
     for (int round = 1, is_last = 0; !is_last; round++) {
@@ -195,5 +239,5 @@ static void images_until_told(void) {
 int main(int words, char **arguments) {
 #define STORY(name) if (!strcmp(arguments[1], #name)) name(), puts("right")
     STORY(images); STORY(rows_and_a_misfit); STORY(crossed); STORY(tangled); STORY(endless); STORY(counted); STORY(swapped);
-    STORY(nested); STORY(private_target); STORY(images_until_told);
+    STORY(nested); STORY(private_target); STORY(divided); STORY(torn); STORY(images_until_told);
 }

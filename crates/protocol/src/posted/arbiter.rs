@@ -11,7 +11,10 @@
 //! 3. *Sections under the lock* may do anything. A thread [closes](Arbiter::close) the name before its first, so that no reading section
 //!    begins any more, and waits for the [`Backlog`]. Every reading section adds one to a counter in shared memory, along with its updates.
 //!
-//! So a reading section's updates never need their name's lock, and nothing that its closer holds can delay them.
+//! One that will be refused must not compute with a wrong value first, or it might divide by zero. So it stops before it loads a target: its
+//! own, or one that its [`Permit`] names ([`super::Guard`]). A later target stays unapplied until the sections that were not told of it are over.
+//!
+//! A reading section's updates never need their name's lock, and nothing that its closer holds can delay them.
 
 use crate::LockId;
 use rangemap::RangeSet;
@@ -65,7 +68,7 @@ impl Extent {
         self.ranges().chain(other.ranges()).collect()
     }
 
-    fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+    pub(super) fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
         self.0.iter().cloned()
     }
 
@@ -83,13 +86,6 @@ pub struct Footprint {
     pub targets: Extent,
 }
 
-impl Footprint {
-    /// Whether it may have missed an update of its own.
-    pub fn is_tangled(&self) -> bool {
-        self.loads.meets(&self.targets.ranges().collect())
-    }
-}
-
 /// The time between two barriers of a team: its instance, and how many it has passed. Only one team at a time may have reading sections.
 pub type Phase = (u64, u64);
 
@@ -102,6 +98,31 @@ pub struct Backlog {
     pub sections: u64,
 }
 
+/// Counts the growth of a name's targets.
+pub type Edition = u64;
+
+/// Lets a reading section begin. One must be added to its counter whether or not the section is admitted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Permit {
+    /// As in [`Backlog`].
+    pub counter: usize,
+    /// What other sections may update while it runs.
+    pub targets: Extent,
+    /// Of those.
+    pub edition: Edition,
+}
+
+/// What a thread must wait for before a section's updates join its log.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wait {
+    /// Nothing.
+    No,
+    /// Until this edition [is known](Arbiter::is_known).
+    Edition(Edition),
+    /// Until the reading sections have been applied.
+    Backlog(Backlog),
+}
+
 #[derive(Default)]
 struct Name {
     is_closed: bool,
@@ -111,6 +132,23 @@ struct Name {
     phase: Phase,
     loads: RangeSet<u64>,
     targets: RangeSet<u64>,
+    edition: Edition,
+    /// That of each section which has yet to end.
+    under_way: Vec<Edition>,
+}
+
+impl Name {
+    /// For one who is about to add these to its targets or claims.
+    fn announce(&mut self, targets: &Extent) -> Wait {
+        let is_in = |set: &RangeSet<u64>, range: &Range<u64>| set.gaps(range).next().is_none();
+        self.edition +=
+            u64::from(!targets.0.iter().all(|it| is_in(&self.targets, it) || is_in(&self.claimed, it)));
+        if self.is_known(self.edition) { Wait::No } else { Wait::Edition(self.edition) }
+    }
+
+    fn is_known(&self, edition: Edition) -> bool {
+        self.under_way.iter().all(|&its| its >= edition)
+    }
 }
 
 /// What is known of each name's sections.
@@ -126,8 +164,8 @@ impl Arbiter {
         Self { names: BTreeMap::new(), counters: 0 }
     }
 
-    /// Lets a reading section begin, if it gives a counter. One must be added to that whether or not the section is admitted.
-    pub fn begin(&mut self, name: LockId, phase: Phase) -> Option<usize> {
+    /// Lets a reading section begin, if it gives a permit.
+    pub fn begin(&mut self, name: LockId, phase: Phase) -> Option<Permit> {
         let name = self.names.entry(name).or_default();
         if name.is_closed || name.backlog.is_none() && self.counters == COUNTERS {
             return None;
@@ -141,28 +179,39 @@ impl Arbiter {
             Backlog { counter: self.counters - 1, sections: 0 }
         });
         backlog.sections += 1;
-        Some(backlog.counter)
+        name.under_way.push(name.edition);
+        let targets = name.targets.iter().chain(name.claimed.iter()).cloned().collect();
+        Some(Permit { counter: backlog.counter, targets, edition: name.edition })
     }
 
-    /// Whether one that has begun may be posted. A closer waits for it, so that is no reason to refuse.
-    pub fn admit(&mut self, name: LockId, footprint: &Footprint) -> bool {
-        let (name, Footprint { loads, targets }) = (self.names.entry(name).or_default(), footprint);
-        let is_apart = !footprint.is_tangled()
+    /// Ends one whose permit had this edition. `None` unless it has a footprint, and may be posted. A closer waits for it, so that is no
+    /// reason to refuse.
+    pub fn end(&mut self, name: LockId, edition: Edition, footprint: Option<&Footprint>) -> Option<Wait> {
+        let name = self.names.entry(name).or_default();
+        let place = name.under_way.iter().position(|&its| its == edition).expect("it has begun");
+        name.under_way.swap_remove(place);
+        let Footprint { loads, targets } = footprint?;
+        let is_apart = !loads.meets(&targets.ranges().collect())
             && !loads.meets(&name.targets)
             && !loads.meets(&name.claimed)
             && !targets.meets(&name.loads);
-        if is_apart {
-            name.loads.extend(loads.ranges());
-            name.targets.extend(targets.ranges());
-        }
-        is_apart
+        let wait = is_apart.then(|| name.announce(targets))?;
+        name.loads.extend(loads.ranges());
+        name.targets.extend(targets.ranges());
+        Some(wait)
     }
 
-    /// Lets sections that load nothing update these bytes from now on, once any backlog that it gives is over.
-    pub fn claim(&mut self, name: LockId, targets: &Extent) -> Option<Backlog> {
+    /// Lets sections that load nothing update these bytes from now on, after that wait.
+    pub fn claim(&mut self, name: LockId, targets: &Extent) -> Wait {
         let its = self.names.entry(name).or_default();
+        let wait = its.announce(targets);
         its.claimed.extend(targets.ranges());
-        if targets.meets(&its.loads) { self.close(name) } else { None }
+        if targets.meets(&its.loads) { self.close(name).map_or(wait, Wait::Backlog) } else { wait }
+    }
+
+    /// Whether every section that is under way has been told of that edition's targets.
+    pub fn is_known(&self, name: LockId, edition: Edition) -> bool {
+        self.names.get(&name).is_none_or(|name| name.is_known(edition))
     }
 
     /// Lets sections take this lock from now on, once any backlog that it gives is over.
@@ -187,8 +236,9 @@ mod tests {
 
     /// Runs `target += operand`.
     fn posts(arbiter: &mut Arbiter, phase: u64, target: u64, operand: u64) -> bool {
-        arbiter.begin(NAME, (0, phase)).is_some()
-            && arbiter.admit(NAME, &Footprint { loads: word(operand), targets: word(target) })
+        let (permit, footprint) =
+            (arbiter.begin(NAME, (0, phase)), Footprint { loads: word(operand), targets: word(target) });
+        permit.is_some_and(|it| arbiter.end(NAME, it.edition, Some(&footprint)) == Some(Wait::No))
     }
 
     #[test]
@@ -205,18 +255,36 @@ mod tests {
     fn a_claim_lasts_and_waits_only_for_those_that_have_loaded_its_bytes() {
         let arbiter = &mut Arbiter::new();
         assert!(posts(arbiter, 0, 1, 2));
-        assert_eq!(arbiter.claim(NAME, &word(1).with(&word(3))), None);
+        assert_eq!(arbiter.claim(NAME, &word(1).with(&word(3))), Wait::No);
         assert!(!posts(arbiter, 1, 1, 3) && posts(arbiter, 1, 1, 2));
-        assert_eq!(arbiter.claim(NAME, &word(2)), Some(Backlog { counter: 0, sections: 3 }));
+        assert_eq!(arbiter.claim(NAME, &word(2)), Wait::Backlog(Backlog { counter: 0, sections: 3 }));
         assert_eq!(arbiter.begin(NAME, (0, 2)), None);
     }
 
     #[test]
     fn a_closer_waits_for_all_that_have_begun_under_its_name() {
         let arbiter = &mut Arbiter::new();
-        assert_eq!([OTHER, NAME, NAME].map(|name| arbiter.begin(name, (0, 0))), [0, 1, 1].map(Some));
+        assert_eq!(
+            [OTHER, NAME, NAME].map(|name| arbiter.begin(name, (0, 0)).map(|it| it.counter)),
+            [0, 1, 1].map(Some)
+        );
         assert_eq!(arbiter.close(NAME), Some(Backlog { counter: 1, sections: 2 }));
-        assert_eq!([OTHER, NAME].map(|name| arbiter.begin(name, (0, 1))), [Some(0), None]);
+        assert_eq!(
+            [OTHER, NAME].map(|name| arbiter.begin(name, (0, 1)).map(|it| it.counter)),
+            [Some(0), None]
+        );
+    }
+
+    #[test]
+    fn a_new_target_waits_for_the_sections_that_were_not_told_of_it() {
+        let (arbiter, footprint) = (&mut Arbiter::new(), Footprint { loads: word(1), targets: word(2) });
+        let [first, second] = [(); 2].map(|()| arbiter.begin(NAME, (0, 0)).unwrap().edition);
+        assert_eq!(arbiter.end(NAME, first, Some(&footprint)), Some(Wait::Edition(1)));
+        let third = arbiter.begin(NAME, (0, 0)).unwrap();
+        assert!(third.targets == word(2) && !arbiter.is_known(NAME, 1));
+        assert!(arbiter.end(NAME, second, None).is_none() && arbiter.is_known(NAME, 1));
+        assert!(posts(arbiter, 0, 2, 1), "the third knows that one");
+        assert_eq!(arbiter.claim(NAME, &word(3)), Wait::Edition(2));
     }
 
     #[test]

@@ -23,6 +23,7 @@
 #![expect(async_fn_in_trait, reason = "a thread's futures never leave it")]
 
 mod arbiter;
+mod guard;
 mod log;
 mod names;
 mod parcels;
@@ -30,7 +31,8 @@ mod runs;
 mod settling;
 mod team;
 
-pub use arbiter::{Arbiter, Backlog, COUNTERS, Extent, Footprint, Phase};
+pub use arbiter::{Arbiter, Backlog, COUNTERS, Edition, Extent, Footprint, Permit, Phase, Wait};
+pub use guard::Guard;
 pub use log::Log;
 pub use names::Names;
 pub use runs::{Kind, Rounding, Update, replay};

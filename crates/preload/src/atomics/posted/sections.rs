@@ -45,13 +45,14 @@ fn begin_if(name: LockId, is_allowed: impl FnOnce() -> bool) -> bool {
     may
 }
 
-/// A reading section asks this now and then, and once it `is_over`. Unless it gives 0, the section has been dropped, and is to be run again
+/// A reading section asks this before a load outside its window, and once it `is_over`. Unless it gives 0, the section has been dropped, and is to be run again
 /// from what was kept in that room.
 #[unsafe(no_mangle)]
 extern "C" fn __lockclock_post_judge(is_over: bool) -> usize {
     let stack = lockclock_sys::stack::pointer();
     off_shared_stack(move || {
-        if reading::judge(is_over) {
+        let is_allowed = if is_over { reading::may_end() } else { reading::may_load() };
+        if is_allowed {
             return 0;
         }
         close();
@@ -76,6 +77,9 @@ pub fn post(first: &Update, operands: impl ExactSizeIterator<Item = u128> + Clon
     let updates =
         addresses.zip(operands.clone()).map(|(address, operand)| Update { address, operand, ..*first });
     let post_freely = |state: &mut State| {
+        if state.section.bytes() > reading::MOST_BYTES {
+            reading::spoil();
+        }
         let is_free = state.section.takes_freely(page);
         if is_free && first.kind.operation().is_fused() {
             updates.clone().for_each(|update| state.section.post(&update));
@@ -104,10 +108,10 @@ fn post_slowly(update: Update, is_aligned: bool) {
                 "updated a number at {word:#x}, which is not aligned as its type says; declare it packed"
             ));
         }
-    } else if is_aligned {
-        with_state(move |state| state.section.post(&update));
     } else {
-        with_state(move |state| state.section.post_unaligned(&update));
+        reading::note_target(word as u64..(word + bytes) as u64);
+        let post = if is_aligned { Log::post } else { Log::post_unaligned };
+        with_state(move |state| post(&mut state.section, &update));
     }
 }
 
