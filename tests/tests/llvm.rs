@@ -8,6 +8,12 @@ fn finish(command: &mut Command) -> Finished {
     Running::start(command.env("OMP_NUM_THREADS", "6").env("OMP_WAIT_POLICY", "passive")).finish()
 }
 
+/// Those of the last job that had `--report report.json`.
+fn sections(sandbox: &Sandbox) -> u64 {
+    let report = std::fs::read(sandbox.path("report.json")).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&report).unwrap()["sections"].as_u64().unwrap()
+}
+
 #[track_caller]
 fn is_right(source: &str, flags: &[&str], options: &str) {
     if !installed(&["clang"]) {
@@ -125,10 +131,30 @@ fn extremes_and_fused_updates_take_no_lock() {
         sandbox.compile_by_clang("tests/programs/openmp/llvm_posted.c", &["-fopenmp", "-march=native"]);
         finish(&mut sandbox.lockclock("run --nodes 3 --report report.json -- ./llvm_posted proved"))
             .success();
-        let report: serde_json::Value =
-            serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
-        assert!(report["sections"].as_u64().unwrap() < 300, "{}", report["sections"]);
+        assert!(sections(&sandbox) < 300, "{}", sections(&sandbox));
     }
+}
+
+#[test]
+fn sections_that_load_shared_memory_are_posted_or_run_again() {
+    if !installed(&["clang"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.compile_by_clang("tests/programs/openmp/posted_readers.c", &["-fopenmp", "-w", "-march=native"]);
+    let run = |story| {
+        let job = format!(
+            "run --nodes 3 --workers-per-node 2 --run-ahead --report report.json -- ./posted_readers {story}"
+        );
+        assert_eq!(finish(&mut sandbox.lockclock(&job)).success(), "right\n", "{story}");
+    };
+    for story in ["images", "rows_and_a_misfit"] {
+        run(story);
+        assert!(sections(&sandbox) < 50, "{story} had {}", sections(&sandbox));
+    }
+    ["crossed", "tangled", "endless", "counted", "swapped", "nested", "private_target"]
+        .into_iter()
+        .for_each(run);
 }
 
 #[test]
@@ -141,6 +167,7 @@ fn reductions_and_posted_counters_take_no_turns() {
             ("array", 6),
             ("atomic_counter", 2),
             ("critical_counter", 2),
+            ("critical_image", 8),
         ]);
     }
 }

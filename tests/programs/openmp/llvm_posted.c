@@ -8,6 +8,9 @@ static double best = -1, worst = 1e9, fused, sums[4];
 static int least = 1000, latest, seen[MOST_THREADS];
 static long total, doubled = 1;
 
+static double negated(double value) { return -value; }
+static void add(double *restrict sum, double value) { *sum += negated(value); }
+
 static void proved(void) {
     double complex phase = 0;
 #pragma omp parallel for reduction(+ : phase)
@@ -22,7 +25,7 @@ static void proved(void) {
             least = number < least ? number : least;
         }
 #pragma omp critical(sums)
-        for (int k = 0; k < 4; k++) sums[k] -= k * value;
+        for (int k = 0; k < 4; k++) add(&sums[k], k * value);
 #pragma omp atomic
         fused += half * value;
 #pragma omp atomic

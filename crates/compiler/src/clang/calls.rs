@@ -2,6 +2,7 @@
 //!
 //! A value passes through a buffer, so that libatomic sees it as an integer, whatever its type.
 
+use super::syntax::pointer_to;
 use std::collections::BTreeSet;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,17 +68,18 @@ impl<'a> Calls<'a> {
 
     fn define(&mut self, head: &str, access: Access, values: usize) {
         let Access { operation, value_type: value, .. } = access;
+        let pointer = pointer_to(value);
         let parameters: String = (0..values).map(|index| format!(", {value} %value{index}")).collect();
         let mut lines = vec![
-            format!("define internal {head}({value}* %typed{parameters}) alwaysinline nounwind {{\nentry:"),
-            format!("%address = bitcast {value}* %typed to i8*"),
+            format!("define internal {head}({pointer} %typed{parameters}) alwaysinline nounwind {{\nentry:"),
+            format!("%address = bitcast {pointer} %typed to i8*"),
         ];
         for index in 0..values.max(1) {
             lines.push(format!("%slot{index} = alloca {value}, align 16"));
-            lines.push(format!("%buffer{index} = bitcast {value}* %slot{index} to i8*"));
+            lines.push(format!("%buffer{index} = bitcast {pointer} %slot{index} to i8*"));
         }
         lines.extend(
-            (0..values).map(|index| format!("store {value} %value{index}, {value}* %slot{index}, align 16")),
+            (0..values).map(|index| format!("store {value} %value{index}, {pointer} %slot{index}, align 16")),
         );
         let mut offset = 0;
         while offset < access.bytes {
@@ -85,7 +87,7 @@ impl<'a> Calls<'a> {
             lines.extend(self.piece(access, offset, size));
             offset += size;
         }
-        lines.push(format!("%result = load {value}, {value}* %slot0, align 16"));
+        lines.push(format!("%result = load {value}, {pointer} %slot0, align 16"));
         match operation {
             Operation::Store => lines.push("ret void".into()),
             Operation::CompareExchange { .. } => lines.extend([

@@ -74,6 +74,14 @@ fn compile(step: &Step, scratch: &Path, atomic_volatile: bool) -> anyhow::Result
     front.arguments.retain(|argument| !EMITTERS.iter().any(|option| argument == option));
     front.with_value("-o", &module).with(["-emit-llvm", "-disable-llvm-passes"]).run()?;
 
+    if let Some(marked) = posting::callees::mark(&text::read(&module)?) {
+        let (input, triple) =
+            (scratch.join("calls.ll"), step.value("-triple").context("clang names no target")?);
+        text::write(&input, &marked)?;
+        let inliner =
+            Step::new(&step.program).with(["-cc1", "-w", "-O0", "-emit-llvm", "-x", "ir", "-triple"]);
+        inliner.with([triple, &input, Path::new("-o"), &module]).run()?;
+    }
     text::write(&module, &ir::mark(&text::read(&module)?, atomic_volatile, step.has("-mreassociate")))?;
 
     let mut back = step.with_value("-x", "ir").with_value("-dependency-file", "/dev/null");

@@ -56,6 +56,11 @@ pub fn type_of<'a>(value: &'a str, address: &str) -> Option<&'a str> {
     address[common..].starts_with('*').then(|| &value[..common])
 }
 
+/// The type of an address of this one. Later versions of LLVM read any such type as `ptr`, but refuse `ptr*`.
+pub fn pointer_to(name: &str) -> String {
+    if name == "ptr" { name.into() } else { format!("{name}*") }
+}
+
 /// The bytes that a load or store of this type touches.
 pub fn size_of(name: &str) -> Option<usize> {
     match name {

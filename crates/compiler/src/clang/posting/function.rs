@@ -97,7 +97,7 @@ fn label_in(line: &str) -> Option<&str> {
 
 /// Whether a line only tells the debugger or the optimiser something.
 pub fn is_remark(line: &str) -> bool {
-    regex!(r"^ *(call void @llvm\.(lifetime|dbg)\.|#dbg_|uselistorder )").is_match(line)
+    regex!(r"^ *(call void @llvm\.(lifetime|dbg|experimental\.noalias)\.|#dbg_|uselistorder )").is_match(line)
 }
 
 /// Whether it neither touches memory nor leaves its block.

@@ -4,15 +4,17 @@
 //! call of the runtime is added, and its accesses to the word are skipped: the arithmetic then runs on a 1, and its result is dropped.
 
 mod atomics;
+pub mod callees;
 pub mod exceptions;
 mod function;
 mod sections;
 mod updates;
 
 use super::escapes::private_addresses;
-use super::syntax::{size_of, split_at_commas};
+use super::syntax::{pointer_to, size_of, split_at_commas};
 use function::{Function, value_of};
 use lockclock_memory::{Operation, Posting};
+use sections::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use updates::Update;
@@ -21,11 +23,15 @@ use updates::Update;
 const DECLARATIONS: &str = "\
 declare extern_weak void @__lockclock_post_word(i8*, i64, i32, i64) nounwind
 declare extern_weak i64 @__lockclock_post_section(i8*, i32) nounwind
+declare extern_weak i64 @__lockclock_post_load_word(i8*, i32) nounwind
+declare extern_weak i64 @__lockclock_post_judge(i1 zeroext) nounwind
 ";
 const IS_SERVED: &str = "icmp ne void (i8*, i64, i32, i64)* @__lockclock_post_word, null";
 /// How the runtime numbers the locks of merges, and those that have names.
 const MERGE: u32 = 1;
 const NAMED: u32 = 2;
+/// Added to that for a section which loads shared memory.
+const READS: u32 = 4;
 
 /// One update of a word.
 struct Site<'a> {
@@ -74,7 +80,7 @@ impl Changes {
             return;
         }
         let (function, private) = (Function::new(body), private_addresses(body));
-        let mut editor = Editor { changes: self, function: &function, start, fuses };
+        let mut editor = Editor { changes: self, function: &function, start, fuses, tails: BTreeMap::new() };
         for at in 0..body.len() {
             sections::needless_wait(&function, at, &private)
                 .into_iter()
@@ -84,10 +90,15 @@ impl Changes {
                 let posts = editor.define(site.accesses[0], IS_SERVED);
                 editor.post(&site, &posts, false);
             } else if let Some(section) = sections::section(&function, at, &private) {
-                let posts = editor.ask(at, section.name);
+                let mut posts =
+                    editor.ask(at, section.name, if section.reading.is_some() { READS } else { 0 });
+                if let Some(reading) = &section.reading {
+                    posts = editor.allow_refusal(at, reading, &posts);
+                }
                 section.sites.iter().for_each(|site| editor.post(site, &posts, true));
             }
         }
+        editor.rename_predecessors();
     }
 
     /// What the module needs at its end.
@@ -101,6 +112,8 @@ struct Editor<'e, 'a> {
     function: &'e Function<'a>,
     start: usize,
     fuses: bool,
+    /// For each block that has been cut, by its first line: where its last part begins, and that one's label.
+    tails: BTreeMap<usize, (usize, String)>,
 }
 
 /// The type of an operand, with any attributes.
@@ -172,10 +185,10 @@ impl Editor<'_, '_> {
     }
 
     /// Asks the runtime whether the section that begins at that line may be posted.
-    fn ask(&mut self, at: usize, name: Option<&str>) -> String {
+    fn ask(&mut self, at: usize, name: Option<&str>, reads: u32) -> String {
         let is_served = self.define(at, IS_SERVED);
         let (kind, address) = match name {
-            Some(name) => (NAMED, self.define(at, &format!("bitcast {name} to i8*"))),
+            Some(name) => (NAMED | reads, self.define(at, &format!("bitcast {name} to i8*"))),
             None => (MERGE, "null".into()),
         };
         let asking = format!(
@@ -183,6 +196,65 @@ impl Editor<'_, '_> {
         );
         let call = self.either("i1", &is_served, &[("i8*", &address)], [&asking, "ret i1 false"]);
         self.define(at, &call)
+    }
+
+    /// Begins a new block before that line, after an instruction that ends the last one.
+    fn cut(&mut self, at: usize, terminator: &str, label: &str) {
+        self.insert(at, terminator);
+        self.changes.before.entry(self.start + at).or_default().push_str(&format!("{label}:\n"));
+        let tail = self.tails.entry(self.function.block(at).start).or_default();
+        if at >= tail.0 {
+            *tail = (at, label.into());
+        }
+    }
+
+    /// Has each `phi` name the last part of a block that has been cut. Only the function's first block may lack a label.
+    fn rename_predecessors(&mut self) {
+        let is_phi = |&at: &usize| self.function.at(at).is_some_and(|it| it.opcode == "phi");
+        for at in (0..self.function.lines.len()).filter(is_phi).filter(|_| !self.tails.is_empty()) {
+            let renamed = regex!(r#", (%[-\w.$]+|%"[^"]*") \]"#).replace_all(
+                self.function.lines[at],
+                |arm: &regex::Captures| {
+                    let tail = self.tails.get(&self.function.target(&arm[1]).unwrap_or(0));
+                    tail.map_or(arm[0].to_owned(), |(_, label)| format!(", %{label} ]"))
+                },
+            );
+            self.changes.instead.insert(self.start + at, renamed.into_owned());
+        }
+    }
+
+    /// Lets the runtime send a reading section back to its beginning at that line, where it then takes its lock. Gives whether it is
+    /// being posted, which at first is what it `was_told`.
+    fn allow_refusal(&mut self, at: usize, reading: &Reading, was_told: &str) -> String {
+        let [first, refused, again] = [(); 3].map(|()| self.name());
+        let keep = |&(kind, variable)| {
+            let pointer = pointer_to(kind);
+            let value = self.define(at, &format!("load {kind}, {pointer} {variable}"));
+            format!("store {kind} {value}, {pointer} {variable}")
+        };
+        let restoring = Vec::from_iter(reading.changed.iter().map(keep));
+        self.cut(at, &format!("br label %{first}"), &refused);
+        restoring.iter().for_each(|store| self.insert(at, store));
+        self.cut(at, &format!("br label %{again}"), &first);
+        self.cut(at, &format!("br label %{again}"), &again);
+        let posts = self.define(at, &format!("phi i1 [ {was_told}, %{first} ], [ false, %{refused} ]"));
+
+        let notes = reading.loads.iter().enumerate().map(|(site, &(at, bytes))| {
+            let address = self.function.at(at).expect("it is a load").operands[1];
+            (at, format!("__lockclock_post_load_word(i8* %a0, i32 {})", site | bytes << 8), address)
+        });
+        let ends =
+            reading.ends.iter().map(|&at| (at, "__lockclock_post_judge(i1 zeroext true)".into(), "i8* null"));
+        for (at, question, address) in Vec::from_iter(notes.chain(ends)) {
+            let asking = format!(
+                "%answer = call i64 @{question}\n  %is_refused = icmp ne i64 %answer, 0\n  ret i1 %is_refused"
+            );
+            let address = self.define(at, &format!("bitcast {address} to i8*"));
+            let call = self.either("i1", &posts, &[("i8*", &address)], [&asking, "ret i1 false"]);
+            let (is_refused, on) = (self.define(at, &call), self.name());
+            self.cut(at, &format!("br i1 {is_refused}, label %{refused}, label %{on}"), &on);
+        }
+        posts
     }
 
     fn post(&mut self, site: &Site, posts: &str, is_in_section: bool) {

@@ -1,18 +1,32 @@
 //! Additive sections: those of `critical`, and those in which reductions are merged, if all that they do is update.
 //!
-//! Such a section runs without its lock, so it must not load what another section may have stored. A `critical` may load only variables
-//! that no other thread can reach. A merge's other loads are of the thread's private copies, since a combiner of the user's is a call.
+//! Such a section runs without its lock, so it must not load what another section may have stored. A merge's other loads are of the
+//! thread's private copies, since a combiner of the user's is a call. A `critical` that loads what other threads can reach is a *reading*
+//! one. It tells the runtime of each such load, and may be refused until its end. So it must be able to begin again.
 
 use super::Site;
 use super::function::{Function, is_pure, is_remark, value_of};
-use crate::clang::syntax::split_at_commas;
+use crate::clang::syntax::{names, size_of, split_at_commas};
 use std::collections::{BTreeSet, HashSet};
 
 pub struct Section<'a> {
     /// The operand that names a `critical`. A merge has none.
     pub name: Option<&'a str>,
     pub sites: Vec<Site<'a>>,
+    pub reading: Option<Reading<'a>>,
 }
+
+pub struct Reading<'a> {
+    /// The lines of the loads that must be noted, with their sizes.
+    pub loads: Vec<(usize, usize)>,
+    /// The variables that must be put back, each with its type.
+    pub changed: BTreeSet<(&'a str, &'a str)>,
+    /// The calls that end it.
+    pub ends: Vec<usize>,
+}
+
+/// The runtime has room for the notes of so many loads.
+const MOST_LOADS: usize = 256;
 
 /// The section that the call at this line begins, if it is additive. `private` has the addresses that no other thread can reach.
 pub fn section<'a>(function: &Function<'a>, call: usize, private: &HashSet<&str>) -> Option<Section<'a>> {
@@ -52,8 +66,41 @@ pub fn section<'a>(function: &Function<'a>, call: usize, private: &HashSet<&str>
         let address = function.at(loads[0])?.operands[1];
         sites.push(Site::new(update, address, stored.split(' ').next()?, [&loads[..], &[at]].concat())?);
     }
-    let is_old = |at| sites.iter().any(|site| site.accesses.contains(&at));
-    (!sites.is_empty() && (name.is_none() || accesses("load").all(is_old))).then_some(Section { name, sites })
+    let is_noted = |at: &usize| name.is_some() && !sites.iter().any(|site| site.accesses.contains(at));
+    let loads = Vec::from_iter(accesses("load").filter(is_noted));
+    let reading = if loads.is_empty() { None } else { Some(reading(function, &lines, &loads, private)?) };
+    (!sites.is_empty()).then_some(Section { name, sites, reading })
+}
+
+/// `None` if the section with these lines changes a private variable that is not one number or pointer.
+fn reading<'a>(
+    function: &Function<'a>,
+    lines: &BTreeSet<usize>,
+    loads: &[usize],
+    private: &HashSet<&str>,
+) -> Option<Reading<'a>> {
+    let starts =
+        lines.iter().map(|&at| function.lines[at]).filter(|line| line.contains("@llvm.lifetime.start"));
+    let inner = HashSet::<_>::from_iter(starts.flat_map(names).map(|name| function.place(name)));
+    let mut changed = BTreeSet::new();
+    for store in lines.iter().filter_map(|&at| function.at(at)).filter(|it| it.opcode == "store") {
+        let address = value_of(store.operands[1]);
+        if private.contains(address) && !inner.contains(address) {
+            let (_, variable) =
+                function.definition(address, &["alloca"]).filter(|it| !lines.contains(&it.0))?;
+            let is_single = variable.operands.get(1).is_some_and(|it| it.starts_with("align "));
+            size_of(variable.operands[0]).filter(|_| is_single)?;
+            changed.insert((variable.operands[0], variable.result?));
+        }
+    }
+    let sized = |&at: &usize| {
+        let load = function.at(at).filter(|it| !it.operands[1].contains("addrspace"))?;
+        Some((at, size_of(load.operands[0])?))
+    };
+    let ends =
+        lines.iter().flat_map(|&at| successors(function, at)).flatten().filter(|at| !lines.contains(at));
+    let (loads, ends) = (Option::<Vec<_>>::from_iter(loads.iter().map(sized))?, BTreeSet::from_iter(ends));
+    (loads.len() <= MOST_LOADS).then_some(Reading { loads, changed, ends: ends.into_iter().collect() })
 }
 
 /// The calls that begin and end a merge at this line, if they wait for the team although nothing but a barrier follows.
@@ -81,18 +128,25 @@ fn explore(function: &Function, first: usize, end: &str) -> Option<BTreeSet<usiz
         if line.contains(end) || !lines.insert(at) {
             continue;
         }
-        match function.at(at) {
-            _ if is_remark(line) || line.starts_with("  call void @llvm.stackrestore") => ahead.push(at + 1),
-            Some(branch) if branch.opcode == "br" => {
-                for label in branch.operands.iter().filter(|it| it.starts_with("label ")) {
-                    ahead.push(function.target(label)?);
-                }
-            }
-            Some(it) if is_pure(it) || matches!(it.opcode, "load" | "store") && it.modifiers.is_empty() => {
-                ahead.push(at + 1)
-            }
-            _ => return None,
-        }
+        ahead.extend(successors(function, at)?);
     }
     Some(lines)
+}
+
+/// The lines that may follow one, if that only computes, loads, stores or branches.
+fn successors(function: &Function, at: usize) -> Option<Vec<usize>> {
+    let line = function.lines[at];
+    match function.at(at) {
+        _ if is_remark(line) || line.starts_with("  call void @llvm.stackrestore") => Some(vec![at + 1]),
+        Some(branch) if branch.opcode == "br" => branch
+            .operands
+            .iter()
+            .filter(|it| it.starts_with("label "))
+            .map(|it| function.target(it))
+            .collect(),
+        Some(it) if is_pure(it) || matches!(it.opcode, "load" | "store") && it.modifiers.is_empty() => {
+            Some(vec![at + 1])
+        }
+        _ => None,
+    }
 }

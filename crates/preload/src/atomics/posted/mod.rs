@@ -158,7 +158,7 @@ pub fn note_libraries() {
     runtime::privately(|| {
         let files = image::objects();
         TESTS_EXCEPTIONS.set(files.iter().enumerate().any(is_such));
-        reading::ARE_POSSIBLE.set(files.iter().any(|file| file.imports(c"__lockclock_post_load")));
+        reading::ARE_POSSIBLE.set(files.iter().any(|file| file.imports(c"__lockclock_post_judge")));
     });
 }
 

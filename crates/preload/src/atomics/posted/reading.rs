@@ -102,7 +102,7 @@ static NOTES: Notes = Notes {
 /// if that is within its window, and keeps all other registers and the flags.
 #[unsafe(naked)]
 #[unsafe(no_mangle)]
-unsafe extern "C" fn __lockclock_post_load() {
+pub unsafe extern "C" fn __lockclock_post_load() {
     naked_asm!(
         ".cfi_startproc",
         "push rax; .cfi_adjust_cfa_offset 8",

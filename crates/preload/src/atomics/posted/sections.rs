@@ -48,7 +48,7 @@ fn begin_if(name: LockId, is_allowed: impl FnOnce() -> bool) -> bool {
 /// A reading section asks this before a load outside its window, and once it `is_over`. Unless it gives 0, the section has been dropped, and is to be run again
 /// from what was kept in that room.
 #[unsafe(no_mangle)]
-extern "C" fn __lockclock_post_judge(is_over: bool) -> usize {
+pub extern "C" fn __lockclock_post_judge(is_over: bool) -> usize {
     let stack = lockclock_sys::stack::pointer();
     off_shared_stack(move || {
         let is_allowed = if is_over { reading::may_end() } else { reading::may_load() };
@@ -59,6 +59,23 @@ extern "C" fn __lockclock_post_judge(is_over: bool) -> usize {
         join(reading::end().expect("it has been judged"), Log::add_reading_section, stack);
         reading::room()
     })
+}
+
+/// Notes a load, and asks that if it is due, for code that follows the usual conventions, as clang's does.
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __lockclock_post_load_word(address: usize, site_and_size: u32) -> usize {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "sub rsp, 72; .cfi_adjust_cfa_offset 72",
+        "mov [rsp + 64], rdi; mov ecx, esi; call {note}",
+        "add rsp, 72; .cfi_adjust_cfa_offset -72",
+        "xor eax, eax; xor edi, edi; test ecx, ecx; jnz {judge}",
+        "ret",
+        ".cfi_endproc",
+        note = sym reading::__lockclock_post_load,
+        judge = sym __lockclock_post_judge,
+    )
 }
 
 /// Whether the caller is in one. A handler that has interrupted it is not.
