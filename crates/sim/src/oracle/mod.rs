@@ -306,6 +306,13 @@ impl Oracle {
         self.tally.overwrites += 1;
     }
 
+    /// Whether another worker has overwritten this byte, and a store by this one would race with that.
+    pub fn is_anothers(&self, id: WorkerId, at: Address) -> bool {
+        let is_others =
+            self.history.writes(at).next().is_some_and(|it| self.history.batches[it.batch].writer != id);
+        is_others && !(self.is_dead(id) || self.unjudged.contains(&at.page()) || self.may_change(id, at))
+    }
+
     fn may_change(&self, id: WorkerId, at: Address) -> bool {
         self.history.is_settled(at, &self.worker(id).known)
             && !self.is_in_others_section(id, at..Address(at.0 + 1))

@@ -3,9 +3,11 @@
 use super::process::{State, bytes_of};
 use super::{Event, World};
 use crate::program::{Patience, Step};
+use lockclock_memory::Address;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Access, Call};
 use lockclock_protocol::job::Mode;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How long an access waits for held-back bytes before it asks whether it races with their section.
@@ -20,8 +22,24 @@ impl World {
             let borrow = Call::Borrow { ranges: vec![range.clone()], overwritten: vec![range], waits: true };
             self.begin(id, borrow, State::Borrowing(step, faults));
         } else {
-            self.begin(id, Call::Watch(vec![(range, access)]), State::Watching(step, faults));
+            let uses = self.uses(id, range, access);
+            self.begin(id, Call::Watch(uses), State::Watching(step, faults));
         }
+    }
+
+    /// A store leaves out the bytes on which it would race. So it must not name them either, which would bind an outer section's anew.
+    fn uses(&mut self, id: WorkerId, range: Range<Address>, access: Access) -> Vec<(Range<Address>, Access)> {
+        let may_bind =
+            access == Access::Write && self.process(id).worker.unsaved(range.start.page()).is_some();
+        let bytes = || (range.start.0..range.end.0).map(Address);
+        let races = |at: &Address| self.oracle().is_anothers(id, *at);
+        if !(may_bind && bytes().any(|at| races(&at))) {
+            return vec![(range, access)];
+        }
+        let stored = bytes().filter(|at| !races(at)).map(|at| at..Address(at.0 + 1));
+        // The empty one lets the store through, though all its bytes should race.
+        let stores = stored.chain([range.start..range.start]).map(|it| (it, Access::Write));
+        stores.chain([(range.clone(), Access::Read)]).collect()
     }
 
     /// Only threads sift what they hold back, and not on pages that have private parts.
