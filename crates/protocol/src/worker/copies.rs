@@ -15,6 +15,8 @@ use std::ops::Range;
 const MOST_PATIENCE: u8 = 8;
 /// The same for a copy whose first store changed nothing. More such stores cannot be seen, and each would cost a fault.
 const SILENT_PATIENCE: u8 = 32;
+/// The same if the last such copy was of that page too.
+const REPEATED_PATIENCE: u8 = u8::MAX;
 /// The same for one that was made for a store between two sections. Such stores often change nothing, as when a buffer
 /// is cleared, and opening the page for each would cost more than so many comparisons.
 const UNLOCKED_PATIENCE: u8 = 16;
@@ -48,6 +50,8 @@ pub(super) struct Copies {
     earlier_faults: Option<usize>,
     /// The last copies to go, as far back as only one section changed each and none has been wanted again.
     disappointments: VecDeque<Page>,
+    /// The last copy whose first store changed nothing.
+    last_silent: Option<Page>,
 }
 
 impl Copies {
@@ -179,7 +183,8 @@ impl Copies {
         let (mut idle, mut kept) = (Vec::new(), 0);
         for (&page, copy) in self.copies.iter_mut().filter(|&(&page, _)| can_go(page)) {
             if std::mem::take(&mut copy.is_for_store) && copy.changes == 0 {
-                copy.patience = SILENT_PATIENCE;
+                let is_repeated = self.last_silent.replace(page) == Some(page);
+                copy.patience = if is_repeated { REPEATED_PATIENCE } else { SILENT_PATIENCE };
             }
             if copy.patience > 0 && kept < limits.kept_copies {
                 (copy.patience, kept) = (copy.patience - 1, kept + 1);
