@@ -29,6 +29,7 @@ pub mod snapshot;
 mod source;
 pub mod standing;
 pub mod trace;
+mod turns;
 pub mod version;
 mod workers;
 mod wrapped;

@@ -85,7 +85,7 @@ pub fn set_of(cores: &[usize]) -> CpuSet {
 }
 
 /// A task that the user has given other cores keeps those.
-fn move_task(task: Option<Pid>, from: &CpuSet, to: &CpuSet) {
+pub fn move_task(task: Option<Pid>, from: &CpuSet, to: &CpuSet) {
     if sched_getaffinity(task).is_ok_and(|own| own == *from) {
         // Where this is not allowed, the job is only slower.
         let _ = sched_setaffinity(task, to);
@@ -161,12 +161,17 @@ impl Reserve {
             send_thread.inspect(|&it| move_task(Some(it), &cores.allowed, &cores.send_threads));
             return cores.workers;
         }
-        // This needs no descriptor, of which none may be free.
-        move_task(None, &cores.loops, &cores.allowed);
         send_thread.inspect(|&it| move_task(Some(it), &cores.send_threads, &cores.allowed));
-        own_threads().for_each(|thread| move_task(Some(thread), &cores.loops, &cores.allowed));
+        set_free(&cores.loops, &cores.allowed);
         Corner::NONE
     }
+}
+
+/// Moves the calling thread, and those that it has started while it kept to these cores.
+pub fn set_free(kept: &CpuSet, allowed: &CpuSet) {
+    // This needs no descriptor, of which none may be free.
+    move_task(None, kept, allowed);
+    own_threads().for_each(|thread| move_task(Some(thread), kept, allowed));
 }
 
 fn own_threads() -> impl Iterator<Item = Pid> {

@@ -3,6 +3,7 @@
 use crate::crowd::Crowd;
 use crate::plan::Plan;
 use crate::reserve::{Reserve, set_of};
+use crate::turns::Turns;
 use lockclock_protocol::{Slot, Time};
 use lockclock_sys::corner::is_binding_asked_for;
 use lockclock_sys::spin::Manner;
@@ -28,6 +29,7 @@ pub struct CoreShare {
     is_overfilled: bool,
     crowd: Crowd,
     pub reserve: Reserve,
+    pub turns: Turns,
 }
 
 impl CoreShare {
@@ -66,6 +68,10 @@ impl CoreShare {
             is_overfilled: here > usable,
             crowd: Crowd::default(),
             reserve,
+            turns: Turns::new(
+                sched_getaffinity(None).unwrap_or_default(),
+                if may_reserve { mine } else { &[] },
+            ),
         }
     }
 

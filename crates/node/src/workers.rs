@@ -9,13 +9,15 @@ use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
 use crate::trace::{Recorder, Sample};
+use crate::turns::Turns;
 use crate::wrapped::Wrapped;
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::node::Traffic;
-use lockclock_protocol::request::{Done, Reply, Request};
+use lockclock_protocol::request::{Done, Reply, Request, WOKEN_AHEAD};
 use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Taker, Wanted};
+use lockclock_sys::corner::Corner;
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::{Preamble, Process};
@@ -59,6 +61,8 @@ struct Worker {
     is_given_up: bool,
     /// It has been told to stand still.
     is_held: bool,
+    /// It has been woken on a core of its own, for a turn that has not come yet.
+    is_pinned: bool,
     /// Those that are to be forwarded to it, and when each came.
     signals: Vec<(UserSignal, Duration)>,
 }
@@ -117,6 +121,8 @@ pub struct Workers {
     namespace: u64,
     /// Workers that have just been granted a lock which another node waits for, and share this node's core.
     awaited: Vec<LineId>,
+    /// Workers that are about to be woken ahead of their turns, each with its core.
+    to_pin: Vec<(WorkerId, usize)>,
     /// The workers that wait for an answer, and when the last request came.
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
@@ -187,6 +193,7 @@ impl Workers {
             stops_starter,
             room,
             awaited: Vec::new(),
+            to_pin: Vec::new(),
             waiting: FxHashSet::default(),
             last_heard: Time(0),
             computing: Computing::default(),
@@ -245,10 +252,11 @@ impl Workers {
                 wrapped: Wrapped::default(),
                 is_given_up: false,
                 is_held: false,
+                is_pinned: false,
                 signals,
             },
         );
-        self.switchboard.set_manner(self.room.manner(self.workers.len()));
+        self.show_manner();
         let preamble = postcard::from_bytes(&welcome.start).ok();
         self.to_start.send((welcome.worker, plug, preamble)).map_err(io::Error::other)
     }
@@ -344,7 +352,7 @@ impl Workers {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
         self.waiting.remove(&id);
-        self.switchboard.set_manner(self.room.manner(self.workers.len()));
+        self.show_manner();
         self.tally.handle_exit(&worker.activity, clock::now());
         if let Some(recorder) = &mut self.recorder {
             recorder.add_own(id, self.switchboard.take_marks(worker.line));
@@ -365,6 +373,8 @@ impl Workers {
                 if request.is_answered() {
                     self.waiting.insert(id);
                 }
+                self.room.turns.note_request(id, matches!(request, Request::Acquire { .. }), self.last_heard);
+                worker.is_pinned = false;
                 worker.activity.handle_request(request, self.last_heard);
                 self.tally.handle_request(&mut worker.activity, request, self.last_heard);
                 let running = self.workers.len() - self.waiting.len();
@@ -422,12 +432,19 @@ impl Workers {
         {
             self.rank_team(id, seat);
         }
+        if matches!(reply, Reply::Next) && self.may_pin() {
+            let core = self.room.turns.give_core(self.workers.len() - self.waiting.len(), now);
+            self.to_pin.extend(core.map(|core| (id, core)));
+        }
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if matches!(reply, Reply::Next) && !self.room.fits(2) {
             return;
         }
         if let Reply::Done(done) = reply {
             self.waiting.remove(&id);
+            if std::mem::take(&mut worker.is_pinned) {
+                self.room.turns.note_grant(id, now);
+            }
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, now);
             if done.awaited && shares_core {
@@ -474,10 +491,27 @@ impl Workers {
         self.spinner.stand_back(SHORT_SECTION, || !self.switchboard.is_quiet())
     }
 
+    fn show_manner(&mut self) {
+        let manner = self.room.manner(self.workers.len());
+        self.switchboard.set_manner(manner);
+        self.switchboard.set_turn_cores(if self.may_pin() { self.room.turns.cores() } else { Corner::NONE });
+    }
+
+    /// Workers that wait without sleeping have their cores already.
+    fn may_pin(&self) -> bool {
+        self.room.manner(self.workers.len()) == Manner::Sleep && self.room.fits(WOKEN_AHEAD)
+    }
+
+    /// The cores on which they take turns at a busy lock.
+    pub fn turns(&self) -> &Turns {
+        &self.room.turns
+    }
+
     /// Nobody spins while other programs crowd the machine.
     pub fn adapt_to_load(&mut self, send_thread: Option<rustix::process::Pid>, now: Time) {
+        self.room.turns.end_if_due(now);
         if self.room.look_around(self.workers.len(), now) {
-            self.switchboard.set_manner(self.room.manner(self.workers.len()));
+            self.show_manner();
         }
         if self.room.reserve.decide_if_due(
             self.room.is_filled_by(self.workers.len()),
@@ -520,9 +554,14 @@ impl Workers {
         self.switchboard.is_quiet()
     }
 
-    /// The wake thread spins, so it is used only if that leaves a core to each worker that computes, and one to spare.
+    /// The wake thread spins, so it is used only if that leaves a core to each worker that computes, and one to spare. Turns leave it none.
     pub fn flush(&mut self) {
-        self.switchboard.flush(self.room.fits(self.computing.count() + 2));
+        for (id, core) in self.to_pin.drain(..) {
+            if let Some(worker) = self.workers.get_mut(&id) {
+                worker.is_pinned = self.switchboard.pin(worker.line, core, self.namespace);
+            }
+        }
+        self.switchboard.flush(!self.room.turns.is_on() && self.room.fits(self.computing.count() + 2));
     }
 
     /// Whether no request waits. If so, the next one wakes the node.

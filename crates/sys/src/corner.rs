@@ -34,6 +34,14 @@ impl Corner {
     /// No corner at all.
     pub const NONE: Self = Self { first: 0, end: 0 };
 
+    pub(crate) fn from_word(word: u32) -> Self {
+        Self { first: word as u16, end: (word >> u16::BITS) as u16 }
+    }
+
+    pub(crate) fn to_word(self) -> u32 {
+        u32::from(self.first) | u32::from(self.end) << u16::BITS
+    }
+
     /// Has the calling thread keep to those of its cores that lie here, if any does, until it [leaves](leave). One that is here already
     /// is left free, which spares four system calls: the scheduler seldom moves it to a core on which a node spins.
     pub fn enter(self) {

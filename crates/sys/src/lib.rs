@@ -17,6 +17,7 @@ pub mod holds;
 pub mod image;
 pub mod loading;
 pub mod pages;
+pub mod pinning;
 pub mod platform;
 pub mod process;
 pub mod signal_board;

@@ -124,10 +124,10 @@ fn see_through(mut turn: Turn) -> Outcome {
             let advanced = with_driver(|it| {
                 let progress = (!turns::must_stand_aside()).then(|| it.advance(&mut turn))?;
                 // A second arrival must sleep with no deadline, or it would pass for a thread that may yet end the first.
-                Some((progress, it.is_blocked() && !it.is_second_arrival(&turn)))
+                Some((progress, it.is_blocked() && !it.is_second_arrival(&turn), it.turn_cores()))
             });
             turns::stand_aside();
-            let Some((progress, is_blocked)) = advanced else { continue };
+            let Some((progress, is_blocked, turn_cores)) = advanced else { continue };
             match progress {
                 Progress::Done(outcome) => {
                     corner::leave();
@@ -146,7 +146,7 @@ fn see_through(mut turn: Turn) -> Outcome {
                     }
                 }
                 Progress::Sleep(ticket, deadline) if is_blocked => {
-                    putting_off(false, || ticket.wait(deadline))
+                    putting_off(false, || runtime().offer().during(turn_cores, || ticket.wait(deadline)))
                 }
                 Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
             }

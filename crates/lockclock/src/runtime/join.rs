@@ -47,6 +47,7 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     // SAFETY: this one only stores to thread-local data.
     unsafe { libc::pthread_atfork(None, None, Some(alarm::forget)) };
     Ok(Runtime {
+        offer: std::ptr::from_ref(line.offer()).cast_mut().into(),
         news: std::ptr::from_ref(line.news()).cast_mut().into(),
         latest_reading,
         driver: Mutex::new(Driver::new(&welcome, line, memory)),

@@ -401,6 +401,9 @@ pub fn divert_termination(divert: fn(&siginfo_t) -> bool) {
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    if lockclock_sys::pinning::has_offered() && joined() {
+        runtime().offer().withdraw();
+    }
     // The action's mask holds a pause off only until a change of the mask is trapped.
     let work = || deliver_on_own_stack(signal, info, context);
     if is_fatal(signal) { pause::forbidden(work) } else { work() }

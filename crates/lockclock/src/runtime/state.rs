@@ -9,6 +9,7 @@ use lockclock_memory::Image;
 use lockclock_protocol::job::{Mode, Welcome};
 use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Event;
+use lockclock_sys::pinning::Offer;
 use lockclock_sys::stack::{self, Stack};
 use rustix::process::getpid;
 use std::cell::Cell;
@@ -25,6 +26,7 @@ pub(super) struct Runtime {
     pub driver: Mutex<Driver>,
     /// What a call sleeps on.
     pub news: AtomicPtr<Event>,
+    pub offer: AtomicPtr<Offer>,
     /// The image's [latest reading](Image::latest_reading) of the clock, which is used without the driver.
     pub latest_reading: AtomicPtr<AtomicU64>,
     /// For calls made on a shared stack.
@@ -39,10 +41,16 @@ impl Runtime {
         unsafe { &*self.news.load(Relaxed) }
     }
 
+    pub fn offer(&self) -> &'static Offer {
+        // SAFETY: likewise.
+        unsafe { &*self.offer.load(Relaxed) }
+    }
+
     /// Says that this is now another process, with another line and image.
     pub fn move_to(&self, line: &Line, image: &dyn Image) {
         self.latest_reading.store(std::ptr::from_ref(image.latest_reading()).cast_mut(), Relaxed);
         self.news.store(std::ptr::from_ref(line.news()).cast_mut(), Relaxed);
+        self.offer.store(std::ptr::from_ref(line.offer()).cast_mut(), Relaxed);
         self.process.store(getpid().as_raw_pid(), Relaxed);
     }
 }

@@ -266,6 +266,8 @@ impl<'a> Daemon<'a> {
         };
         if self.workers.reserve().is_on() {
             self.spinner.spin(LONG_SPIN, has_input)
+        } else if self.workers.turns().expect_token(now()) {
+            self.spinner.take_turns(LONG_SPIN, has_input)
         } else if self.workers.take_turns() {
             // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
             self.spinner.take_turns(LONG_SPIN, has_input)
@@ -346,7 +348,8 @@ impl<'a> Daemon<'a> {
         let signal = self.workers.send_signals().then_some(lockclock_sys::user_signal::DELAY);
         let sending = (!self.sendings.is_idle()).then_some(sendings::REPEAT);
         let cores = self.workers.reserve().is_on().then_some(crate::reserve::SPAN);
-        let sleep = [protocol, self.network.due(), cores, ending, sample, signal, sending]
+        let turns = self.workers.turns().is_on().then_some(crate::turns::SPAN);
+        let sleep = [protocol, self.network.due(), cores, turns, ending, sample, signal, sending]
             .into_iter()
             .flatten()
             .min();

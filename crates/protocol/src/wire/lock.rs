@@ -129,6 +129,8 @@ pub enum ToLockUser {
     Logged(Clock),
     /// As [`Self::Saved`], but nobody waits for it.
     Deposited(Clock),
+    /// From the node that has the token: it comes after a few more turns, so wake your first waiters. This is only a hint.
+    Soon,
 }
 
 /// The node that gets a token next.

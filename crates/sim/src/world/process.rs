@@ -132,6 +132,11 @@ impl World {
         self.processes[&id].memory.has(page)
     }
 
+    /// Whether a worker has been woken ahead of its turn at a lock.
+    pub fn is_next(&self, id: WorkerId) -> bool {
+        self.processes[&id].worker.is_next()
+    }
+
     /// A signal handler stores a byte while its worker is in a call, to a page that is open.
     pub fn store_in_handler(&mut self, id: WorkerId, at: Address, value: u8) {
         assert!(self.oracle.borrow_mut().store(id, at, value), "the store would race");

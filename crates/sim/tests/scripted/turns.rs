@@ -1,6 +1,9 @@
 //! The turns that one node's workers take with a busy lock.
 
-use crate::story::{Story, write};
+use crate::story::{Errand, Story, write};
+use lockclock_memory::Address;
+use lockclock_protocol::{LockId, WorkerId};
+use std::ops::Range;
 
 #[test]
 fn an_unlock_returns_while_the_next_holder_keeps_the_lock() {
@@ -37,4 +40,53 @@ fn a_node_in_line_is_not_sent_bytes_that_its_token_will_overwrite() {
     story.does(0, async move |t| t.unlock(lock).await);
     story.finishes(newcomer);
     assert_eq!(story.reads(3, lock, x), 4);
+}
+
+/// Twelve workers wait on machine 0, and then four on machine 1. The token is at the first, whose worker 0 holds it.
+/// The errand is the first waiter's on machine 1.
+fn long_lines() -> (Story, LockId, Address, Errand<()>) {
+    let mut story = Story::with(3, 17, |setup| {
+        (setup.job.workers_per_node, setup.job.limits.turns_per_visit) = (13.try_into().unwrap(), 32)
+    });
+    let x = story.page_at(&[2]);
+    let lock = story.lock_at(&[2, 1], x);
+    story.does(0, async move |t| t.lock(lock).await);
+    let mut waits =
+        Vec::from_iter((1..17).map(|worker| story.blocks(worker, async move |t| t.lock(lock).await)));
+    (story, lock, x, waits.remove(12))
+}
+
+/// Has the holders unlock one after another, each having counted itself.
+fn take_turns(story: &mut Story, lock: LockId, x: Address, holders: Range<u32>) {
+    for holder in holders {
+        story.settle();
+        story.does(holder, async move |t| {
+            assert_eq!(t.get(x).await, u64::from(holder));
+            t.set(x, u64::from(holder) + 1).await;
+            t.unlock(lock).await
+        });
+    }
+    story.settle();
+}
+
+#[test]
+fn the_next_node_wakes_its_first_waiters_during_the_last_turns() {
+    let (mut story, lock, x, _) = long_lines();
+    let woken = |story: &Story| Vec::from_iter((13..17).filter(|&it| story.world.is_next(WorkerId(it))));
+    take_turns(&mut story, lock, x, 0..3);
+    assert_eq!(woken(&story), []);
+    take_turns(&mut story, lock, x, 3..4);
+    assert_eq!(woken(&story), [13, 14, 15]);
+    take_turns(&mut story, lock, x, 4..13);
+    assert_eq!(woken(&story), [14, 15, 16]);
+    take_turns(&mut story, lock, x, 13..17);
+}
+
+#[test]
+fn they_have_their_turns_though_the_node_that_said_so_dies() {
+    let (mut story, lock, x, first) = long_lines();
+    take_turns(&mut story, lock, x, 0..6);
+    story.crash(0);
+    story.finishes(first);
+    assert_eq!(story.does(13, async move |t| t.get(x).await), 6);
 }

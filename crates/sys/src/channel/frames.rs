@@ -75,6 +75,13 @@ impl Outbox {
 pub(super) struct Inbox(Buffer);
 
 impl Inbox {
+    /// One to which this message has come.
+    pub fn of(message: &impl Serialize) -> Self {
+        let mut outbox = Outbox::default();
+        outbox.push(message);
+        Self(outbox.0)
+    }
+
     /// Takes small messages from the ring, or one large one, which is then handled while it is in the
     /// processor's cache. True if the writer must be told that there is room.
     pub fn fill(&mut self, ring: &Ring) -> Result<bool, Garbled> {

@@ -38,6 +38,7 @@ pub(super) struct Wires {
     pub is_parting: AtomicU32,
     /// The number of a [`super::Stores`].
     pub stores: AtomicU32,
+    pub offer: crate::pinning::Offer,
     /// The [namespace](crate::process::namespace_of_ids) in which that id counts. It is stored last.
     pub namespace: AtomicU64,
     pub to_node: Ring,
@@ -55,6 +56,8 @@ pub(super) struct Board {
     pub manner: AtomicU32,
     /// The [`Corner`](crate::corner::Corner) in which they wait: its first core, and its end in the upper half.
     pub corner: AtomicU32,
+    /// The same for the cores to which the node may [pin](crate::pinning) those that wait for a lock.
+    pub turn_cores: AtomicU32,
     /// The number of a [`super::Wanted`].
     pub wanted_marks: AtomicU32,
     /// What the node has sent and received so far, if it wants marks.

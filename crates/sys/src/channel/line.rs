@@ -8,6 +8,7 @@ use crate::corner::Corner;
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use crate::image::ImageFile;
+use crate::pinning::Offer;
 use crate::spin::Manner;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -102,8 +103,17 @@ impl Line {
 
     /// The cores to which it should keep while it waits.
     pub fn corner(&self) -> Corner {
-        let both = self.board.corner.load(SeqCst);
-        Corner { first: both as u16, end: (both >> u16::BITS) as u16 }
+        Corner::from_word(self.board.corner.load(SeqCst))
+    }
+
+    /// Those to which the node may pin it, if it waits for a lock.
+    pub fn turn_cores(&self) -> Corner {
+        Corner::from_word(self.board.turn_cores.load(Relaxed))
+    }
+
+    /// By which it allows that.
+    pub fn offer(&self) -> &'static Offer {
+        &self.wires.offer
     }
 
     /// How the node says that its workers may wait.
@@ -181,6 +191,12 @@ impl Line {
                 self.call_node();
             }
         }
+    }
+
+    /// Runs the code that would send one message and receive another, and touches the ring. Nothing passes.
+    pub fn rehearse<M: Serialize + DeserializeOwned>(&self, sent: &impl Serialize, received: &M) -> M {
+        std::hint::black_box((Inbox::of(sent), self.wires.to_node.has_more(0)));
+        Inbox::of(received).pop().ok().flatten().expect("it has just been encoded")
     }
 
     fn call_node(&self) {

@@ -322,8 +322,19 @@ impl Switchboard {
     }
 
     /// Tells them where.
-    pub fn set_corner(&self, Corner { first, end }: Corner) {
-        self.board.corner.store(u32::from(first) | u32::from(end) << u16::BITS, SeqCst);
+    pub fn set_corner(&self, corner: Corner) {
+        self.board.corner.store(corner.to_word(), SeqCst);
+    }
+
+    /// Tells them where they may be pinned.
+    pub fn set_turn_cores(&self, cores: Corner) {
+        self.board.turn_cores.store(cores.to_word(), SeqCst);
+    }
+
+    /// Has a worker wake on this core, if it is on offer and its ids are of this `namespace`. Tells whether it will.
+    pub fn pin(&self, line: LineId, core: usize, namespace: u64) -> bool {
+        let is_known = |end: &&End| namespace != 0 && end.wires.namespace.load(SeqCst) == namespace;
+        self.lines[line.0].iter().filter(is_known).any(|end| end.wires.offer.pin(core))
     }
 
     /// Says that the poll has returned, which spares workers a system call. Receiving says so too.

@@ -8,6 +8,7 @@
 
 mod adjourning;
 mod mailbox;
+mod rehearsal;
 mod rejoin;
 
 pub use rejoin::take_line;
@@ -27,10 +28,12 @@ use lockclock_protocol::restart;
 use lockclock_protocol::types::labels::Labels;
 use lockclock_protocol::worker::{Arrival, Stance, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Stores, Wanted};
+use lockclock_sys::corner::Corner;
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
 use mailbox::Mailbox;
+use rehearsal::Rehearsal;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -77,6 +80,8 @@ pub(super) struct Driver {
     /// What the node has been told of shared memory. The node of a job that has gone back is told again.
     labels: Labels,
     stretches: Stretches,
+    /// Made when it is first needed.
+    rehearsal: Option<Rehearsal>,
 }
 
 struct Current {
@@ -148,6 +153,7 @@ impl Driver {
             marks,
             labels: Labels::default(),
             stretches: Stretches::default(),
+            rehearsal: None,
         }
     }
 
@@ -244,6 +250,15 @@ impl Driver {
     /// Whether the call in progress waits for another worker.
     pub fn is_blocked(&self) -> bool {
         matches!(self.worker.stance(), Stance::Blocked { .. })
+    }
+
+    /// The cores on which its node may wake it, from the sleep that is due now.
+    pub fn turn_cores(&self) -> Corner {
+        if self.worker.awaits_turn() && !self.worker.is_next() {
+            self.line.turn_cores()
+        } else {
+            Corner::NONE
+        }
     }
 
     pub fn make_way(&mut self) {
@@ -602,7 +617,12 @@ impl Driver {
     fn exchange(&mut self) -> Result<bool, Garbled> {
         self.collect()?;
         while let Some(reply) = self.receive().map(|()| self.unread.pop_front())? {
+            let is_cold = matches!(reply, Reply::Next) && self.line.turn_cores() != Corner::NONE;
             self.worker.handle_reply(reply, &mut self.memory);
+            if is_cold && self.unread.is_empty() && !self.line.has_news() {
+                let rehearsal = self.rehearsal.get_or_insert_with(|| Rehearsal::new(super::welcome()));
+                rehearsal.run(&self.line, &mut self.memory);
+            }
             self.collect()?;
         }
         if inside::holds_handlers() && inside::deferred().next().is_some() {
