@@ -13,6 +13,10 @@ use std::ops::Range;
 /// With more, all are dropped. One instruction may need two.
 const MOST_SHOWN: usize = 64;
 
+/// After so many of a block's, its other open pages are unmapped too. Updates that are scattered over an array would otherwise take two
+/// system calls and a fault for each page.
+const FEW: usize = 2;
+
 #[derive(Default)]
 pub(super) struct Withheld {
     pub pages: PageMap,
@@ -38,12 +42,14 @@ impl Worker {
             self.compare([page], memory);
             self.drop_copies(vec![page], memory);
         }
-        let (block, pages) = (page.block(), PageSet::of(page));
-        if self.mappings.open_in(block).contains(page) {
-            *self.written.entry(block).or_default() |= pages;
+        let (block, own) = (page.block(), PageSet::of(page));
+        let open = self.mappings.open_in(block);
+        let pages = if self.withheld.pages.of(block).len() < FEW { own } else { own | open };
+        if !(open & pages).is_empty() {
+            *self.written.entry(block).or_default() |= open & pages;
         }
         self.mappings.unmap(block, pages, memory);
-        self.withheld.pages.add([(block, pages)]);
+        self.withheld.pages.add([(block, own)]);
     }
 
     /// Ends that for all pages.

@@ -1,0 +1,33 @@
+# Numba
+
+## The problem
+
+LLVM maps memory for writing, fills it, and asks for `PROT_EXEC`. That memory was shared, so the first call stopped the job. Its code also counts references with locked instructions, which only files had traps for.
+
+## Where the code lies
+
+| Option | Verdict |
+|---|---|
+| Private until it is made executable, and then copied as a library is | Nothing says at `mmap` which blocks are data, and those must be shared. Numba writes to them afterwards |
+| Add `PROT_EXEC` to a page at each fault | Behind the back of the page logic, which may be hiding that page |
+| Rewrite the IR, as for clang | Exact, but `cache=True` would load unmarked code, and leave code that a native run cannot link |
+| **One area of shared memory that can be executed whenever it can be read** | Chosen. Copies, sections and checkpoints need no rule of their own |
+
+Only llvmlite's `mmap` leads there, since the trust rests on what Numba can express. Traps are set in the shared bytes, once.
+
+## Counts of references
+
+A `prange`'s arguments have no counts, but each temporary array has. A contested update takes milliseconds.
+
+| Step | 1,000,000 temporaries in six threads |
+|---|---|
+| Traps, with a shortcut for blocks that the thread has allocated since it last synchronised | did not end in 60 s |
+| Counting no longer counts as synchronising. One contested count had made the next array stale, for ever | did not end in 30 s |
+| No trap for the `xchg` by which Numba's runtime sets the first count | 0.38 s; natively 0.05 |
+
+What is left is our `malloc`, in an unoptimised build. To make no count atomic at all was rejected: a typed list or a class is shared by the threads, and a lost update would free it.
+
+## Other things
+
+- Every thread loaded LLVM, 179 MB, because LLVM opens `libgcc_s` as a global library, and a load needed its caller. It no longer does where no folder is searched.
+- `workqueue` works, now that `main` is single beside its sleeping threads. TBB is refused, and is last in Numba's order.
