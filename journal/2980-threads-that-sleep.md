@@ -34,6 +34,13 @@ Only the last was built.
 
 In the test `main` makes 300,000 sections and atomics, of which the nodes see 32 to 44. The same census serves idle threads of OpenMP that may get a signal, which had ended the elision for good.
 
+## Python's other threads
+
+A pool's thread that works while `main` waits for its result is the same case, so each of Python's threads takes censuses too. 2,000 `stat`s in one take 75 sections. Other programs' threads do not: all would ask all.
+
+It does little for zarr, whose three threads are awake together: 12,700 sections for 13,300. A census after every eight sections left 10,200, and took 750 censuses.
+Placing all threads on `main`'s node took that job from 25 s to 19. It was not made the rule, since a pool whose threads run NumPy or C gains from other machines, and the first threads of a real machine are there anyway.
+
 ## Python's start and exit
 
 Counted for importing Devito, SciPy, h5py and segyio, and for the exit of the inversion.

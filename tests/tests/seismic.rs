@@ -1,4 +1,4 @@
-//! What a seismic group runs from Python, with nothing set for lockclock's sake. It is costly, so it has no repeat under `auto`.
+//! What a seismic group runs from Python, with nothing set for lockclock's sake.
 
 use lockclock_tests::{Finished, Running, Sandbox, Signal, installed, repository, signal};
 use serde_json::Value;

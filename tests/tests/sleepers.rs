@@ -1,8 +1,6 @@
 //! Threads that sleep or have ended cost `main` nothing, and find all that it has done when they wake.
-//!
-//! Only the default consistency spares `main`, so this suite has no repeat under `auto`.
 
-use lockclock_tests::Sandbox;
+use lockclock_tests::{Sandbox, installed, repository};
 use serde_json::Value;
 
 fn built() -> Sandbox {
@@ -17,6 +15,10 @@ fn run(sandbox: &Sandbox, options: &str, story: &str, by_threads: u32) -> u64 {
     let common = "--nodes 3 --failure-timeout 1h --report report";
     let output = sandbox.run(&format!("run {common} {options} -- ./sleepers {story}")).success();
     assert_eq!(output, format!("{by_threads} by threads, 0 lost, 0 atomics lost\n"), "{options}");
+    sections(sandbox)
+}
+
+fn sections(sandbox: &Sandbox) -> u64 {
     let report: Value = serde_json::from_slice(&std::fs::read(sandbox.path("report")).unwrap()).unwrap();
     report["sections"].as_u64().unwrap()
 }
@@ -42,5 +44,22 @@ fn threads_that_wake_find_all_that_main_has_done() {
     let sandbox = built();
     for options in ["--on-failure stop", "--on-failure restart --checkpoint-every 500ms", "--strict"] {
         run(&sandbox, options, "waking", 60);
+    }
+}
+
+/// They give the interpreter up 24,000 times, and each time would take three sections.
+#[test]
+fn each_of_pythons_threads_is_spared_while_the_others_sleep() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    std::fs::copy(repository().join("tests/programs/python/turns.py"), sandbox.path("turns.py")).unwrap();
+    for options in ["--on-failure restart --checkpoint-every 500ms", "--on-failure stop --strict"] {
+        let job = format!(
+            "run --nodes 3 --failure-timeout 1h --report report {options} -- /usr/bin/python3 turns.py"
+        );
+        assert_eq!(sandbox.run(&job).success(), "in order\n");
+        assert!(sections(&sandbox) < 20_000, "{options}: {} sections", sections(&sandbox));
     }
 }

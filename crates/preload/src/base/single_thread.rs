@@ -52,7 +52,7 @@ static ELIDED: Solo<Vec<LockId>> = Solo::new();
 static HAS_SAVED: Flag = Flag::new();
 static HAS_TOLD: Flag = Flag::new();
 
-/// Whether `main` relies on all other threads' being [asleep](crate::remote::sleepers).
+/// Whether this thread, which is `main` or one of Python's, relies on all others' being [asleep](crate::remote::sleepers).
 pub static RELIES: Flag = Flag::new();
 
 /// Whether it has been found [single](is_single), and still is. Code that cannot ask reads this.

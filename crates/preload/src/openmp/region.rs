@@ -63,7 +63,7 @@ fn pass_last_barrier(team: Team, stays: bool, summon: fn(Team, u64)) {
         return;
     }
     if !team.is_leader() && single_thread::before_idling() {
-        sleepers::wake();
+        sleepers::before_surprise();
     }
     team.reduce(Meeting::End { others_stay: stays }, summon);
 }

@@ -117,7 +117,9 @@ fn consider(call: SystemCall) -> Emulated {
     if only_allocates(call) || is_quick(call) || output::IS_PRINTING_EARLY.get() {
         return services::serve_program(call);
     }
-    if single_thread::RELIES.get() && (sleepers::is_asked() || may_wait_for_sleeper(call)) {
+    if call.number == libc::SYS_exit {
+        sleepers::before_ending();
+    } else if single_thread::RELIES.get() && (sleepers::is_asked() || may_wait_for_sleeper(call)) {
         sleepers::stop_relying();
     }
     if output::comes_before_stores(call) {

@@ -7,7 +7,7 @@ use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
 use crate::base::{arenas, guards, signals, stack, stop};
 use crate::locks::stalled;
-use crate::remote::{coherence, descriptors};
+use crate::remote::{coherence, descriptors, sleepers};
 use crate::services::output::stand_ins;
 use crate::services::{mappings, streams};
 use crate::threads::creation::{self, Launch};
@@ -97,6 +97,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     unsafe { guards::set_canary(launch.canary) };
     signals::start();
     company::set_role(launch.role);
+    sleepers::TAKES_TURNS.set(launch.role == Role::Background);
     deputy::start();
     streams::start();
     adopt_thread();

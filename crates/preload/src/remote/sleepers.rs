@@ -5,6 +5,9 @@
 //! If all are, `main` *relies* on that. Its locks are elided, and its atomics are plain. It stops relying before anything that may last, and
 //! within a tick of its timer once a thread has asked. It needs no new census to rely again, unless one has.
 //!
+//! Python's threads run one at a time, so each of them does all this too, with `main` among its sleepers. Other programs' threads would
+//! only ask each other in vain.
+//!
 //! Why it is safe. A bound thread runs none of the program's code, not even a handler, until `main`'s process has answered that it does not
 //! rely. By then `main` has published, and has taken in earnest the locks that it holds. In the census `main` takes the lock that each
 //! sleeper gave up last, so it sees all that any of their unlocks could have shown it, and the sleeper is in its queue. No sleeper holds
@@ -35,7 +38,7 @@ const MOST_PATIENCE_PER_THREAD: usize = 8;
 const FIRST_REST: Duration = Duration::from_micros(100);
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
-/// In `main`'s process, the bits that follow.
+/// What this thread's own census has come to: the bits that follow.
 static STATE: AtomicU8 = AtomicU8::new(0);
 /// No thread has asked since the latest census began, and that has not failed.
 const ALL_BOUND: u8 = 1;
@@ -45,12 +48,14 @@ const RELYING: u8 = 4;
 
 /// Whether a timer will make `main` look for threads that have asked, and the program has not begun to end.
 static MAY_RELY: Flag = Flag::new();
+/// Whether this is one of Python's threads.
+pub static TAKES_TURNS: Flag = Flag::new();
 /// Whether a reduction in the present region has found them not all bound.
 static HAS_MISSED_THEM: Flag = Flag::new();
 static CENSUS: Solo<Census> = Solo::new();
 
 static OWN: ProcessWide<Own> =
-    ProcessWide::new(Own { sleep: None, is_pools: false, is_in_handler: false, is_bound: false });
+    ProcessWide::new(Own { sleep: None, is_pools: false, is_in_handler: false, binders: BTreeSet::new() });
 /// False only if this thread has no [`Own::sleep`].
 static MAY_BE_ASLEEP: Flag = Flag::new();
 /// The name of the last of the program's locks that it has given up, or zero.
@@ -83,22 +88,25 @@ struct Own {
     /// A thread of an OpenMP pool runs only while some leader is awake, so it need ask only before a handler.
     is_pools: bool,
     is_in_handler: bool,
-    is_bound: bool,
+    /// Those whose censuses count on it.
+    binders: BTreeSet<WorkerId>,
 }
 
 /// To be called when the thread's timer has been started, or could not be.
 pub fn start(has_timer: bool) {
     runtime::handlers::surround(around_handler);
-    MAY_RELY.set(has_timer && me() == MAIN && is_posix());
+    MAY_RELY.set(has_timer && (me() == MAIN || TAKES_TURNS.get()) && is_posix());
 }
 
 /// Makes a call by which the program synchronises, once its duties are done.
 pub fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
-    if me() == MAIN {
-        return make_in_main(call, deadline);
-    } else if MAY_BE_ASLEEP.get() {
+    if MAY_BE_ASLEEP.get() {
         wake();
     }
+    if MAY_RELY.get() { make_unless_elided(call, deadline) } else { make_in_earnest(call, deadline) }
+}
+
+fn make_in_earnest(call: Call, deadline: Option<Deadline>) -> Outcome {
     match call {
         Call::Wait { cond, lock, .. } => asleep(Some((cond, lock)), || {
             note_unlock(lock);
@@ -126,7 +134,11 @@ pub fn in_kernel<R>(work: impl FnOnce() -> R) -> R {
 
 fn asleep<R>(wait: Option<(CondId, LockId)>, work: impl FnOnce() -> R) -> R {
     // A leader's team may be running.
-    if me() == MAIN || single_thread::is_leading() || OWN.with(|own| own.is_pools || own.is_in_handler) {
+    if is_alone()
+        || RELIES.get()
+        || single_thread::is_leading()
+        || OWN.with(|own| own.is_pools || own.is_in_handler)
+    {
         return work();
     }
     MAY_BE_ASLEEP.set(true);
@@ -142,24 +154,35 @@ pub fn set_pools(is_pools: bool) {
     wake();
 }
 
-/// Returns once the latest census no longer counts on this thread, and `main` does not rely on that.
-pub fn wake() {
-    if me() == MAIN {
-        STATE.fetch_and(!ALL_BOUND, SeqCst);
-        return stop_relying();
-    }
-    let is_bound = OWN.with(|own| {
-        own.sleep = None;
-        own.is_bound
-    });
-    if !is_bound {
-        return MAY_BE_ASLEEP.set(false);
-    }
+/// To be called before the thread does what no census allows for.
+pub fn before_surprise() {
+    release_others();
+    wake();
+}
+
+fn release_others() {
+    STATE.fetch_and(!ALL_BOUND, SeqCst);
+    stop_relying();
+}
+
+/// Returns once no census counts on this thread, and nobody relies on that.
+fn wake() {
     let call = |call| _ = runtime::call(call).expect("the mutex of a wait is given up and taken in turn");
-    let (mut rest, mut given_up) = (FIRST_REST, None);
-    let ask = |()| STATE.fetch_and(!ALL_BOUND, SeqCst) & !ALL_BOUND;
-    while let Some(state @ 1..) = super::ask_briefly(MAIN, ask, ()) {
-        // `main` has had the mutex since this thread was bound. So the wait is over, and has taken it behind `main`'s back.
+    let next_binder = || {
+        OWN.with(|own| {
+            own.sleep = None;
+            own.binders.first().copied()
+        })
+    };
+    let (mut rest, mut was_bound, mut given_up) = (FIRST_REST, false, None);
+    while let Some(binder) = next_binder() {
+        was_bound = true;
+        let ask = |()| STATE.fetch_and(!ALL_BOUND, SeqCst) & !ALL_BOUND;
+        let Some(state @ 1..) = super::ask_briefly(binder, ask, ()) else {
+            OWN.with(|own| own.binders.remove(&binder));
+            continue;
+        };
+        // That one has had the mutex since this thread was bound. So the wait is over, and has taken it behind that one's back.
         if state == RELYING
             && may_call()
             && let Some(lock) = runtime::inspect(|worker| worker.held().next())
@@ -171,9 +194,8 @@ pub fn wake() {
         runtime::pause::catch_up();
         rest = LONGEST_REST.min(2 * rest);
     }
-    OWN.with(|own| own.is_bound = false);
     MAY_BE_ASLEEP.set(false);
-    if may_call() {
+    if was_bound && may_call() {
         call(given_up.map_or(Call::Alive(me()), Call::Lock));
     }
 }
@@ -183,7 +205,7 @@ fn may_call() -> bool {
 }
 
 fn around_handler(handler: &dyn Fn()) {
-    if me() == MAIN || !in_program() || is_child() {
+    if !in_program() || is_child() {
         return handler();
     }
     let before = OWN.with(|own| (own.sleep, std::mem::replace(&mut own.is_in_handler, true)));
@@ -193,30 +215,32 @@ fn around_handler(handler: &dyn Fn()) {
     OWN.with(|own| (own.sleep, own.is_in_handler) = before);
 }
 
-/// For a thread that is about to end the program.
+/// For a thread that is about to end, or to end the program.
 pub fn before_ending() {
     MAY_RELY.set(false);
     if !is_alone() {
-        wake();
+        before_surprise();
     }
 }
 
 /// The RPC of a census.
-fn bind((): ()) -> Option<Sleep> {
+fn bind(binder: WorkerId) -> Option<Sleep> {
     OWN.with(|own| {
         let sleep = own.sleep.or((own.is_pools && !own.is_in_handler).then(Sleep::default))?;
         let mutex = sleep.wait.map(|(_, lock)| lock);
         runtime::inspect(move |worker| worker.held().all(|lock| Some(lock) == mutex)).then_some(())?;
-        own.is_bound = true;
+        own.binders.insert(binder);
+        // That one may go on to do anything.
+        STATE.fetch_and(!ALL_BOUND, SeqCst);
         let last = LockId(lockclock_memory::Address(LAST_UNLOCKED.load(Relaxed)));
         Some(Sleep { last_unlocked: Some(last).filter(|last| last.0.0 != 0), ..sleep })
     })
 }
 
-fn make_in_main(call: Call, deadline: Option<Deadline>) -> Outcome {
+fn make_unless_elided(call: Call, deadline: Option<Deadline>) -> Outcome {
     match call {
         Call::Lock(lock) | Call::TryLock(lock) if commons::is_programs(lock) => rely_again(),
-        Call::Signal { cond, .. } if CENSUS.with(|census| census.conds.contains(&cond)) => wake(),
+        Call::Signal { cond, .. } if CENSUS.with(|census| census.conds.contains(&cond)) => release_others(),
         _ => {}
     }
     let ends_section =
@@ -230,7 +254,7 @@ fn make_in_main(call: Call, deadline: Option<Deadline>) -> Outcome {
         return outcome;
     }
     stop_relying();
-    let outcome = runtime::call_until(call, deadline);
+    let outcome = make_in_earnest(call, deadline);
     if ends_section {
         note_cost();
     }
@@ -352,7 +376,7 @@ impl Census {
             STATE.fetch_or(CHECKING, SeqCst) == ALL_BOUND && locks.into_iter().all(is_free)
         });
         // That shows it what the threads that have ended wrote.
-        runtime::call(Call::Alive(MAIN)).expect("it is never refused");
+        runtime::call(Call::Alive(me())).expect("it is never refused");
         STATE.fetch_and(if is_quiet { ALL_BOUND } else { 0 }, SeqCst);
 
         let most = MOST_PATIENCE + MOST_PATIENCE_PER_THREAD * asked.len();
@@ -367,10 +391,11 @@ impl Census {
     /// A thread may have created another just before it slept, so this goes on until there is no new one.
     fn bind_all(&mut self, asked: &mut BTreeSet<WorkerId>) -> Option<Vec<Sleep>> {
         let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
-        let (mut threads, mut sleeps) = (BTreeSet::from_iter(self.busy.take().filter(is_alive)), Vec::new());
+        let first = self.busy.take().or(Some(MAIN).filter(|&main| main != me()));
+        let (mut threads, mut sleeps) = (BTreeSet::from_iter(first.filter(is_alive)), Vec::new());
         loop {
             asked.extend(&threads);
-            for (thread, answer) in super::ask_all(threads, bind, (), None) {
+            for (thread, answer) in super::ask_all(threads, bind, me(), None) {
                 match answer {
                     Some(Some(sleep)) => sleeps.push(sleep),
                     None if !is_alive(&thread) => {}

@@ -161,7 +161,7 @@ fn create(
     blocked: Option<Signals>,
 ) -> Result<(), Refusal> {
     rights::refuse_own_root();
-    sleepers::wake();
+    sleepers::before_surprise();
     crate::trap::processor_timers::refuse_threads();
     let surroundings = Some(Surroundings::capture(role));
     let launch = stacks::lend_during(|lenders| {
