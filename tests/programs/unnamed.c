@@ -37,6 +37,15 @@ static int converse(void) {
     return 0;
 }
 
+// Prints 0, and each number up to 3 when there is a file of that name.
+static int count_files(void) {
+    for (char name[] = "0"; *name <= '3'; ++*name) {
+        while (*name > '0' && access(name, F_OK)) usleep(10000);
+        puts(name), fflush(stdout);
+    }
+    return 7;
+}
+
 static int add_up(void) {
     static unsigned char piece[1 << 16];
     unsigned long count = 0, sum = 0;
@@ -64,5 +73,6 @@ int main(int count, char **arguments) {
     int ends[2];
     if (count != 2 || (!strcmp(arguments[1], "hold-a-pipe") && pipe(ends))) return 1;
     if (!strcmp(arguments[1], "edit")) return edit();
+    if (!strcmp(arguments[1], "count")) return count_files();
     return !strcmp(arguments[1], "converse") ? converse() : !strcmp(arguments[1], "add-up") ? add_up() : hold();
 }

@@ -68,6 +68,8 @@ enum Command {
     Drain(steering::SteeringOptions),
     /// Bring a machine into a job that restarts, in the place of one that has left or been lost
     Add(steering::SteeringOptions),
+    /// Take over a job that restarts over ssh and has lost its command: show the rest of its output, and exit as it does
+    Attach(lockclock_warden::head::AttachOptions),
     /// Give a running job's figures to Prometheus
     Metrics(status::metrics::MetricsOptions),
     /// Check that machines and the network between them are fit for lockclock
@@ -82,6 +84,8 @@ enum Command {
     Relay,
     #[command(name = lockclock_warden::head::COMMAND, hide = true)]
     Warden,
+    #[command(name = lockclock_warden::REACH_COMMAND, hide = true)]
+    ReachWarden,
     #[command(name = nodes::leftovers::SEND_COMMAND, hide = true)]
     SendRest,
     #[command(name = nodes::leftovers::SHOW_COMMAND, hide = true)]
@@ -117,6 +121,8 @@ impl Command {
             Self::Top(choice) => top::watch(&choice),
             Self::Drain(options) => options.drain(),
             Self::Add(options) => options.add(),
+            Self::Attach(options) => lockclock_warden::attach(&options),
+            Self::ReachWarden => lockclock_warden::reach(),
             Self::Metrics(options) => options.serve(),
             Self::Doctor(options) => options.examine(),
             Self::Examine => doctor::serve(),

@@ -163,6 +163,12 @@ impl Report {
         Ok(Self { setting: setting.clone(), file, summary, profile, trace, picture })
     }
 
+    /// One that tells nothing, for a command that takes over another's job.
+    pub fn silent(setting: &Setting) -> Self {
+        let (profile, trace, picture) = (Gatherer::new(), Trace::default(), Mutex::default());
+        Self { setting: setting.clone(), file: None, summary: false, profile, trace, picture }
+    }
+
     pub fn trace(&self) -> &Trace {
         &self.trace
     }

@@ -192,6 +192,11 @@ impl Setting {
         self.checkpoints.map_or(self.job.failure_timeout, |it| it.patience)
     }
 
+    /// Tells it from other jobs, where one command starts all its machines.
+    pub fn id(&self) -> u128 {
+        u128::from_le_bytes(self.salt)
+    }
+
     /// Whether each machine has a launcher of its own.
     pub fn is_apart(&self) -> bool {
         self.cluster.own_machine().is_some()

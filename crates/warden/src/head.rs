@@ -2,12 +2,18 @@
 //!
 //! Each piece of output says where it belongs, so one that a new initiator sends again is shown only once.
 
+mod attach;
+mod bookmark;
 mod changes;
 
+use super::attachment::{self, Call};
 use super::input;
-use super::streams::{Down, Streams, Up, tell};
+use super::streams::{Down, Start, Up, tell};
 use super::{outage, warden};
 use anyhow::{Context, bail};
+pub use attach::AttachOptions;
+use attach::Inheritance;
+use bookmark::Bookmark;
 use changes::{Changes, Wardens};
 use lockclock_launch::cluster::Role;
 use lockclock_launch::event::Interrupted;
@@ -38,7 +44,6 @@ use lockclock_sys::descendants::{adopt_orphans, children};
 use lockclock_sys::warden::receive;
 use rustix::io::FdFlags;
 use rustix::process::Pid;
-use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,23 +58,19 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use std::{env, thread};
+use tracing::info;
 
 /// The hidden subcommand that is a warden.
 pub const COMMAND: &str = "warden";
 /// How long wardens that have nothing left to show get to leave, once one has reported the end.
 const CLOSING_PATIENCE: Duration = Duration::from_millis(300);
+/// How long they get to leave once they are told to quit.
+const QUITTING_PATIENCE: Duration = Duration::from_secs(2);
 /// The longest that the loop sleeps.
 const TICK: Duration = Duration::from_millis(100);
 
 /// The threads that wait for the reader of standard error. Their wardens cannot be expected to leave meanwhile.
 static WRITERS: AtomicUsize = AtomicUsize::new(0);
-
-/// The head's first message to a warden.
-#[derive(Serialize, Deserialize)]
-struct Start {
-    setting: Setting,
-    surroundings: Surroundings,
-}
 
 enum Event {
     Up(u16, Up),
@@ -118,6 +119,12 @@ struct Head<'a> {
     stashes: Vec<std::path::PathBuf>,
     /// Bytes of output.
     shown: u64,
+    /// Over ssh: where that count outlives this command.
+    bookmark: Option<Bookmark>,
+    /// Whether an earlier head has not left its count.
+    lacks_count: bool,
+    /// So many bytes may have been shown by both.
+    repeats: u64,
     /// The latest incarnation to have changed what was shown.
     last_rewriter: u32,
     is_adjourning: bool,
@@ -130,8 +137,12 @@ struct Head<'a> {
     end: Option<Outcome>,
 }
 
-/// Runs the job to its end.
-pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
+/// Runs the job to its end: from its start, or from where an earlier head has left it.
+pub(crate) fn run(
+    setting: &Setting,
+    report: &Report,
+    inheritance: Option<Inheritance>,
+) -> anyhow::Result<Outcome> {
     adopt_orphans();
     raise_descriptor_limit();
     let (strangers, (sender, events)) = (children(), mpsc::channel());
@@ -139,8 +150,9 @@ pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<Outcome> {
         forward_sigterm(sender.clone())?;
     }
     let (mut sequels, mut stashes) = (Vec::new(), Vec::new());
-    let outcome = Head::start(setting, report, &sender).and_then(|mut head| {
+    let outcome = Head::start(setting, report, &sender, inheritance).and_then(|mut head| {
         let outcome = head.follow(&events);
+        head.dismiss(&events, outcome.is_ok());
         (sequels, stashes) = (head.sequels, head.stashes);
         outcome
     });
@@ -160,9 +172,10 @@ fn forward_sigterm(events: Sender<Event>) -> io::Result<()> {
     Ok(())
 }
 
-/// The loop takes no signal while it waits for the reader of the output. The command then dies, and the wardens end with their connections.
-fn interrupt(events: &Sender<Event>, signal: i32) {
+/// The loop takes no signal while it waits for the reader of the output. The command then dies.
+fn interrupt(events: &Sender<Event>, wardens: &Wardens, signal: i32) {
     let _ = events.send(Event::Signal(signal));
+    wardens.tell_all(&Down::Quit);
     thread::sleep(signals::PATIENCE);
     while !lockclock_sys::descriptor::is_output_full() {
         thread::sleep(signals::PATIENCE);
@@ -177,43 +190,68 @@ fn is_terminated(events: &Receiver<Event>) -> bool {
 }
 
 impl<'a> Head<'a> {
-    fn start(setting: &'a Setting, report: &'a Report, events: &Sender<Event>) -> anyhow::Result<Self> {
+    fn start(
+        setting: &'a Setting,
+        report: &'a Report,
+        events: &Sender<Event>,
+        inheritance: Option<Inheritance>,
+    ) -> anyhow::Result<Self> {
         // Emulated machines' wardens answer `status` here themselves.
         if setting.cluster.role == Role::Head {
             let events = events.clone();
             socket::listen(&setting.name, move |asker| drop(events.send(Event::Query(asker))))?;
         }
-        let machines = BTreeSet::from_iter(0..setting.job.machines);
-        let surroundings = Surroundings::own(nodes::environment(setting))?;
+        let (all, is_heir) = (0..setting.job.machines, inheritance.is_some());
+        let Inheritance { surroundings, members, shown, counts } = match inheritance {
+            Some(inheritance) => inheritance,
+            None => Inheritance {
+                surroundings: Surroundings::own(nodes::environment(setting))?,
+                members: all.clone().collect(),
+                shown: 0,
+                counts: Some([0, 0]),
+            },
+        };
+        let (machines, [known, offered]) = (BTreeSet::from_iter(members), counts.unwrap_or([shown; 2]));
+        let (shown, offered) = (shown.max(known), shown.max(offered));
+        let bookmark = setting.is_remote.then(|| Bookmark::create(setting, [shown, offered]));
+        let bookmark =
+            bookmark.and_then(|it| it.inspect_err(|error| info!("attach will need --host: {error}")).ok());
         let (wardens, asked, own) = (Wardens::default(), events.clone(), events.clone());
         steering::listen(&setting.name, move |request, asker| {
             drop(asked.send(Event::Request(request, asker)))
         })?;
         let mut changes = Changes::default();
         if setting.cluster.role == Role::Head {
-            logins::expect(&Vec::from_iter(setting.cluster.hosts.iter().map(|it| &*it.name)));
+            logins::expect(&Vec::from_iter(machines.iter().map(|&it| &*setting.machine(it).name)));
         }
         for &machine in &machines {
             let login = logins::begin(machine, &setting.machine(machine).name);
-            wardens.add(machine, start(setting, &surroundings, machine, events.clone(), false, login)?);
+            let surroundings = Some(&surroundings).filter(|_| !is_heir);
+            wardens.add(machine, start(setting, surroundings, machine, events.clone(), false, login)?);
             changes.connected.insert(machine);
         }
-        let (readers, signalled) = (wardens.clone(), wardens.clone());
+        // It is not known which of the others have been drained.
+        all.filter(|it| !machines.contains(it)).for_each(|it| changes.note_dismissed(it));
+        let (readers, signalled, interrupted) = (wardens.clone(), wardens.clone(), wardens.clone());
         let (pass_on, events) = (move |signal| signalled.tell_all(&Down::Signal(signal)), events.clone());
-        signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, signal));
+        signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, &interrupted, signal));
         // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
         let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
-        input::read(
-            setting.ends.input.as_ref(),
-            if resumes { Appetite::Eager } else { Appetite::Sparing },
-            setting.data.is_some(),
-            move |offset, bytes, rest| readers.tell_all(&Down::Input(offset, bytes.to_vec().into(), rest)),
-        );
+        if !is_heir {
+            input::read(
+                setting.ends.input.as_ref(),
+                if resumes { Appetite::Eager } else { Appetite::Sparing },
+                setting.data.is_some(),
+                move |offset, bytes, rest| {
+                    readers.tell_all(&Down::Input(offset, bytes.to_vec().into(), rest))
+                },
+            );
+        }
         let has_sigterm = Arc::<AtomicBool>::default();
         if setting.data.is_some() {
             signal_hook::flag::register(SIGTERM, has_sigterm.clone())?;
         }
-        Ok(Self {
+        let mut head = Self {
             setting,
             report,
             wardens,
@@ -229,14 +267,62 @@ impl<'a> Head<'a> {
             parents: BTreeSet::new(),
             sequels: Vec::new(),
             stashes: Vec::new(),
-            shown: 0,
+            shown,
+            bookmark,
+            lacks_count: counts.is_none(),
+            repeats: 0,
             last_rewriter: 0,
             is_adjourning: false,
             has_sigterm,
             is_stalled: false,
             query: None,
             end: None,
-        })
+        };
+        head.note_offered(offered);
+        Ok(head)
+    }
+
+    /// An earlier head may have shown the output up to there.
+    fn note_offered(&mut self, end: u64) {
+        if let bytes @ 1.. = end.saturating_sub(self.shown) {
+            self.repeats += bytes;
+            say(format_args!(
+                "the command that was lost may have shown the next {bytes} bytes of output already, so this will not end with 0"
+            ));
+        }
+    }
+
+    /// Keeps the bookmark true, or else removes it.
+    fn mark(&mut self, offered: u64) {
+        if let Some(bookmark) = self.bookmark.take_if(|it| it.note([self.shown, offered]).is_err()) {
+            bookmark.remove().unwrap_or_else(|error| say(format_args!("attach may repeat output: {error}")));
+        }
+    }
+
+    /// Ends what is left of the job. Wardens over ssh would otherwise go on without this command. So they may if it has
+    /// `followed` the job, and has lost them.
+    fn dismiss(&mut self, events: &Receiver<Event>, followed: bool) {
+        if self.setting.is_remote && self.end.is_none() {
+            let (is_lost, start) = (followed && self.living.is_empty(), Instant::now());
+            self.wardens.tell_all(&Down::Quit);
+            self.living.retain(|it| !self.unheard.contains(it));
+            while !self.living.is_empty()
+                && let Ok(event) = events.recv_timeout(QUITTING_PATIENCE.saturating_sub(start.elapsed()))
+            {
+                if let Event::Gone(machine) = event {
+                    self.living.remove(&machine);
+                }
+            }
+            if is_lost || 2 * self.living.len() > self.setting.job.machines.into() {
+                let name = &self.setting.name;
+                return say(format_args!(
+                    "if the job runs on, `lockclock attach --name {name}` reaches it again"
+                ));
+            }
+        }
+        self.bookmark
+            .iter()
+            .for_each(|it| it.remove().unwrap_or_else(|error| info!("a bookmark stays: {error}")));
     }
 
     fn host(&self, machine: u16) -> &str {
@@ -277,7 +363,14 @@ impl<'a> Head<'a> {
             None => "its checkpoint is lost",
         };
         let ending = Ending::failed(format!("every machine is gone from the job; {remedy}"));
-        Ok(self.end.take().unwrap_or(Outcome { ending, picture: None, has_left: false }))
+        let Some(end) = &mut self.end else { return Ok(Outcome { ending, picture: None, has_left: false }) };
+        let ending = match self.repeats {
+            bytes @ 1.. if end.ending.status == 0 => Ending::failed(format!(
+                "the program has ended with 0, but up to {bytes} bytes of its output may have come twice"
+            )),
+            _ => end.ending.clone(),
+        };
+        Ok(Outcome { ending, picture: end.picture.take(), has_left: false })
     }
 
     /// Whether to wait no longer for wardens to leave, when nothing has moved for so long.
@@ -348,6 +441,9 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Output(..)) if self.is_stalled => {}
             Event::Up(_, Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, self.shown);
+                if !rest.is_empty() {
+                    self.mark(offset + bytes.len() as u64);
+                }
                 let written = match self.setting.is_best_effort() {
                     true => nodes::backlog::write_or_keep(rest, drop),
                     false => write_output_in_steps(rest, drop, || self.has_sigterm.load(Relaxed)),
@@ -367,11 +463,16 @@ impl<'a> Head<'a> {
                     Err(Cut::Broken(_)) => return Ok(Some(SIGPIPE)),
                 }
                 self.shown = self.shown.max(offset + bytes.len() as u64);
+                if !rest.is_empty() {
+                    self.mark(self.shown);
+                }
                 match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {
                     Ok(()) => self.wardens.tell_all(&Down::Shown(self.shown)),
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }
             }
+            Event::Up(_, Up::Offered(end)) if self.lacks_count => self.note_offered(end),
+            Event::Up(_, Up::Offered(_)) => {}
             Event::Up(_, Up::Unheld(bytes)) => {
                 return Ok((!write_output(&bytes) && !outlives_reader()).then_some(SIGPIPE));
             }
@@ -478,16 +579,17 @@ impl<'a> Head<'a> {
     }
 }
 
-/// If it `is_quiet`, its errors are shown only once it has spoken.
+/// Starts a warden in these `surroundings`, or with none reaches one that runs. If it `is_quiet`, its errors are shown only once it has spoken.
 fn start(
     setting: &Setting,
-    surroundings: &Surroundings,
+    surroundings: Option<&Surroundings>,
     machine: u16,
     events: Sender<Event>,
     is_quiet: bool,
     login: Option<Login>,
 ) -> anyhow::Result<Sender<Down>> {
-    let mut child = spawn(setting, machine)?;
+    let mut child =
+        spawn(setting, machine, if surroundings.is_some() { COMMAND } else { attachment::COMMAND })?;
     let pid = Pid::from_child(&child);
     let (mut stdin, mut stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
     let is_muted = Arc::new(AtomicBool::new(is_quiet));
@@ -495,12 +597,16 @@ fn start(
     let errors = errors.map(|(stderr, is_muted)| threads::spawn(move || show_errors(stderr, &is_muted)));
     let mut own = setting.clone();
     own.cluster.role = Role::Member(machine);
-    let start = Start { setting: own, surroundings: surroundings.clone() };
+    let start = surroundings.map(|it| Start { setting: own, surroundings: it.clone() });
+    let call = Call { name: setting.name.clone(), job: Some(setting.id()), machine: Some(machine) };
     let (sender, downs) = mpsc::channel::<Down>();
     threads::spawn(move || {
         // A warden waits only so long for the others.
         logins::await_end();
-        control::send(&mut stdin, &start)?;
+        match start {
+            Some(start) => control::send(&mut stdin, &start)?,
+            None => control::send(&mut stdin, &call)?,
+        }
         loop {
             match downs.recv_timeout(BEAT_GAP) {
                 Ok(down) => control::send(&mut stdin, &down)?,
@@ -558,14 +664,14 @@ fn show_errors(mut stderr: ChildStderr, is_muted: &AtomicBool) {
     }
 }
 
-fn spawn(setting: &Setting, machine: u16) -> anyhow::Result<Child> {
+fn spawn(setting: &Setting, machine: u16, subcommand: &str) -> anyhow::Result<Child> {
     if setting.cluster.role == Role::Head {
         let host = &setting.machine(machine).name;
         let start = if setting.data.is_some() { ssh::start_outliving_sigterm } else { ssh::start };
-        return start(host, COMMAND, ssh::patience(setting.job.failure_timeout) + outage::PATIENCE);
+        return start(host, subcommand, ssh::patience(setting.job.failure_timeout) + outage::PATIENCE);
     }
     let mut command = Command::new(env::current_exe()?);
-    command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.arg(subcommand).stdin(Stdio::piped()).stdout(Stdio::piped());
     if let Some(output) = setting.ends.heads_output {
         // SAFETY: between fork and exec it only makes a system call.
         unsafe { command.pre_exec(move || pass_on(output, FdFlags::empty())) };
@@ -582,8 +688,8 @@ fn pass_on(output: RawFd, flags: FdFlags) -> io::Result<()> {
 /// Is a warden for the head at the other end of standard input and output.
 pub fn serve() -> anyhow::Result<u8> {
     io::stdout().write_all(GREETING.as_bytes())?;
-    let Start { setting, surroundings } =
-        receive(io::stdin()).context("a warden is started by `lockclock run`")?;
+    let start: Start = receive(io::stdin()).context("a warden is started by `lockclock run`")?;
+    let Start { setting, surroundings } = start.clone();
     setting.ends.heads_output.map(|it| pass_on(it, FdFlags::CLOEXEC)).transpose()?;
     signals::start(setting.data.is_some());
     signals::follow_head();
@@ -591,7 +697,7 @@ pub fn serve() -> anyhow::Result<u8> {
     lockclock_launch::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
     let report = Box::new(|progress| tell(&Up::Progress(progress)));
     let (Outcome { ending, picture, .. }, leftovers) =
-        warden::run(setting.with_environment(environment), Streams::Heads, report)?;
+        warden::run(setting.with_environment(environment), Some(start), report)?;
     tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
     leftovers.map_or(Ok(()), |it| it.send_on(Up::Left))?;
     Ok(0)

@@ -228,6 +228,11 @@ fn copy(term: &Term) -> io::Result<File> {
     File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))
 }
 
+fn is_being_read(term: &Term) -> Result<bool, Over> {
+    let pipe = term.with(|state| state.run.workers.feed.pipe.as_ref()?.try_clone().ok())?;
+    Ok(pipe.is_some_and(|it| lockclock_launch::nodes::leftovers::is_being_read(&it, &[])))
+}
+
 /// Whether the warden that had the job's own input is gone.
 fn is_cut_off(term: &Term) -> bool {
     term.warden.streams == Streams::Own && term.incarnation.place_of(term.incarnation.founder).is_none()
@@ -275,6 +280,11 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
                 }
                 Rest::Unkept if was_starving || has_taken_all => return Err(term.stop(too_long())),
                 Rest::Unreadable(reason) if was_starving || has_taken_all => return Err(term.stop(reason)),
+                _ if term.with(|state| state.has_lost_input)? && is_being_read(term)? => {
+                    return Err(
+                        term.stop("the rest of standard input was lost with the job's command".into())
+                    );
+                }
                 _ if was_starving && is_cut_off(term) => return Err(term.stop(IS_LOST.into())),
                 _ => continue,
             }
@@ -307,7 +317,8 @@ fn overflow(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             Streams::Own => read_beyond(offset),
             Streams::Heads => {
                 tell(&Up::WantsInput(offset));
-                term.wait(|state| state.run.workers.feed.more.take())?
+                let is_lost = |state: &State| state.has_lost_input.then(|| Err(IS_LOST.into()));
+                term.wait(|state| state.run.workers.feed.more.take().or(is_lost(state)))?
             }
         };
         let piece = piece.map_err(|why| term.stop(why))?;

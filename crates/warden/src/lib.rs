@@ -14,6 +14,7 @@
 //! | `watcher` | what the program's children do to files, and with a process id that it has lost |
 //! | `lineage` | whether the sender of a SIGTERM was a child of the program's |
 //! | `user_signals` | the signals that are passed on, until a checkpoint has what the program made of them |
+//! | `attachment` | the hearing of a head, and the time without one |
 //! | `steering`, `pace` | leaving and joining in good order, and whether this machine is starved |
 //! | `dismissals` | how a task of Slurm's learns that the job has gone on without it |
 //! | `output`, `keepers` | the output's file, for a program that looks at it and a job that resumes |
@@ -22,6 +23,7 @@
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
 //! | `folder`, `label`, `writes` | with `--data`, this machine's part of the checkpoint on disk, which job's that is, and whether the disk hangs |
 
+mod attachment;
 mod attempts;
 mod beginnings;
 mod boards;
@@ -60,6 +62,7 @@ mod workers;
 mod writes;
 
 use anyhow::Context;
+pub use attachment::{COMMAND as REACH_COMMAND, reach};
 pub use keepers::note_last_length;
 use lockclock_launch::cluster::Role;
 use lockclock_launch::event::Interrupted;
@@ -91,16 +94,32 @@ pub fn run(mut setting: Setting, report: &Arc<Report>) -> anyhow::Result<Outcome
     let has_data = setting.data.is_some();
     let mut races = RaceNames::new(&setting);
     let outcome = match setting.cluster.role {
-        Role::Emulating | Role::Head => head::run(&setting, report)?,
+        Role::Emulating | Role::Head => head::run(&setting, report, None)?,
         Role::Member(_) | Role::Task(_) => {
             attend_to_signals(report.clone());
             let report = report.clone();
             let hear = Box::new(move |progress| report.hear(progress));
-            let (outcome, leftovers) = warden::run(setting, streams::Streams::Own, hear)?;
+            let (outcome, leftovers) = warden::run(setting, None, hear)?;
             leftovers.into_iter().for_each(Leftovers::show_here);
             outcome
         }
     };
+    conclude(outcome, &mut races, has_data)
+}
+
+/// Gives the rest of the output of a job whose head is lost, and its status.
+pub fn attach(options: &head::AttachOptions) -> anyhow::Result<u8> {
+    let (setting, inheritance) = options.find()?;
+    signals::start(setting.data.is_some());
+    lockclock_launch::logging::start("launcher".into())?;
+    let outcome = head::run(&setting, &Report::silent(&setting), Some(inheritance))?;
+    let mut ending = conclude(outcome, &mut RaceNames::new(&setting), setting.data.is_some())?.ending;
+    lockclock_launch::nodes::console::admit_loss(&mut ending);
+    Ok(ending.status as u8)
+}
+
+/// Says why the job has ended.
+fn conclude(outcome: Outcome, races: &mut RaceNames, has_data: bool) -> anyhow::Result<Outcome> {
     lockclock_launch::nodes::backlog::leave().context("cannot leave the rest of the output behind")?;
     let outcome = Outcome { ending: races.named(outcome.ending), ..outcome };
     // With `--data`, it says how to go on.

@@ -5,7 +5,7 @@
 
 use super::run::{Phase, Run};
 use super::state::{State, Term, Warden};
-use super::streams::{Streams, Up, tell};
+use super::streams::{Streams, Up, is_backed_up, tell};
 use super::workers::Door;
 use super::{beginnings, input};
 use lockclock_launch::event::{Event, News};
@@ -285,7 +285,8 @@ impl Tap {
                 state.logic.heritage.as_ref().map(|it| &it.manifest).filter(|it| !it.due_output().is_empty());
             let end = manifest.map_or(0, |it| it.output_offset + it.due_output().len() as u64);
             let run = &state.logic.run;
-            let may_go = state.logic.agreement.shown() >= end || run.is_output_wanted;
+            let is_put_by = state.logic.outlet.may_keep(manifest.map_or(0, |it| it.output.len()));
+            let may_go = state.logic.agreement.shown() >= end || run.is_output_wanted || is_put_by;
             (may_go && !run.is_output_backed_up() || state.logic.outlet.is_cut()).then_some(())
         })?;
         self.term.send(self.term.initiator(), Note::Output(bytes.to_vec().into()))
@@ -391,6 +392,10 @@ impl Sink for Tap {
     }
 
     fn show(&self, stream: Stream, bytes: &[u8]) {
+        if is_backed_up() {
+            let is_free = |state: &mut State| !is_backed_up() || state.logic.run.is_output_wanted;
+            let (Ok(()) | Err(Over)) = self.term.wait(|state| is_free(state).then_some(()));
+        }
         match stream {
             Stream::Out if self.setting.ends.is_terminal => match self.term.warden.streams {
                 Streams::Heads => tell(&Up::Unheld(bytes.to_vec().into())),

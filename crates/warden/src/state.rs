@@ -76,6 +76,9 @@ pub struct State {
     pub has_lost_srun: bool,
     /// The requests to leave or join that it has yet to answer.
     pub unanswered: usize,
+    pub attachment: Attachment,
+    /// Whether the head is gone that had the job's standard input.
+    pub has_lost_input: bool,
     /// Whether a SIGTERM has told it to leave.
     pub has_notice: bool,
     /// Whether the job has ever run without it.
@@ -84,6 +87,19 @@ pub struct State {
     pub disk_error: Option<String>,
     /// What the warden of a `main` that has moved has sent.
     pub last_offsets: Option<LastOffsets>,
+}
+
+/// What a warden knows of its head.
+#[derive(Default)]
+pub struct Attachment {
+    /// Counts its heads.
+    pub number: u32,
+    /// When it has last heard one.
+    pub heard: Duration,
+    /// Whether one has heard of the job's end, so that no other will come.
+    pub knows_end: bool,
+    /// The process that has brought the present one's streams stays for as long as this is open. sshd would close them when it ends.
+    pub courier: Option<std::os::unix::net::UnixStream>,
 }
 
 impl State {
@@ -140,6 +156,8 @@ impl Warden {
             is_machine_signalled: false,
             has_lost_srun: false,
             unanswered: 0,
+            attachment: Attachment::default(),
+            has_lost_input: false,
             has_notice: false,
             has_been_spare: false,
             disk_error: None,
@@ -529,8 +547,17 @@ impl Driver for Term {
                 return rewrites::commit(&rewrite, self.warden.folder.is_some())
                     .map_err(|why| self.stop(why));
             }
-            tell(&Up::Rewrite(self.incarnation.number, rewrite));
-            self.wait(|state| std::mem::take(&mut state.run.nodes.is_rewritten).then_some(()))
+            loop {
+                let reader = self.wait(|state| state.logic.outlet.reader())?;
+                tell(&Up::Rewrite(self.incarnation.number, rewrite.clone()));
+                let answer = |state: &mut State| match std::mem::take(&mut state.run.nodes.is_rewritten) {
+                    false => (state.logic.outlet.reader() != Some(reader)).then_some(false),
+                    true => Some(true),
+                };
+                if self.wait(answer)? {
+                    return Ok(());
+                }
+            }
         })
     }
 

@@ -3,17 +3,37 @@
 
 use lockclock_launch::nodes::leftovers::Farewell;
 use lockclock_launch::report::Progress;
+use lockclock_launch::setting::Setting;
 use lockclock_launch::signals::Stage;
+use lockclock_launch::surroundings::Surroundings;
+use lockclock_launch::threads;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{Rest, Rewrite};
 use lockclock_sys::user_signal::UserSignal;
+use rustix::fs::{MemfdFlags, OFlags, fstat, memfd_create};
+use rustix::stdio::{dup2_stderr, dup2_stdout, stderr, stdout};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::io;
+use std::fs::File;
+use std::io::{self, Seek, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The most input or output in one message.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// A warden that has no head keeps so much of each stream that is not held for a checkpoint. The program then waits, as for any reader.
+const MAX_MISSED_BYTES: i64 = 64 << 20;
+
+/// Whether this process's streams lead to files in memory.
+static IS_DETACHED: AtomicBool = AtomicBool::new(false);
+
+/// The head's first message to a warden.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Start {
+    pub setting: Setting,
+    pub surroundings: Surroundings,
+}
 
 /// Whose standard input and output are the job's.
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +76,8 @@ pub enum Down {
     /// Someone on the head's machine wants a picture of the job.
     Query,
     Beat,
+    /// The command is ending, and the job with it.
+    Quit,
 }
 
 /// From a warden to the head.
@@ -63,6 +85,8 @@ pub enum Down {
 pub enum Up {
     /// Output, from this offset on.
     Output(u64, ByteBuf),
+    /// To a new head: earlier ones may have shown the output up to here.
+    Offered(u64),
     /// Output for a terminal, which has waited for no checkpoint.
     Unheld(ByteBuf),
     /// Errors for a file, which no other machine's may come into.
@@ -98,5 +122,61 @@ pub enum Up {
 
 /// Tells the head something.
 pub fn tell(message: &Up) {
-    let _ = control::send(io::stdout().lock(), message);
+    let connection = io::stdout().lock();
+    if !IS_DETACHED.load(Relaxed) || matches!(message, Up::Unheld(_) | Up::Errors(_) | Up::Stash(_)) {
+        let _ = control::send(connection, message);
+    }
+}
+
+/// Whether so much waits for a head that the program must wait too.
+pub fn is_backed_up() -> bool {
+    IS_DETACHED.load(Relaxed)
+        && [stdout(), stderr()].into_iter().flat_map(fstat).any(|it| it.st_size > MAX_MISSED_BYTES)
+}
+
+/// Has what a head must hear kept for the next.
+pub fn detach() -> io::Result<()> {
+    [stdout(), stderr()].into_iter().try_for_each(release_writers)?;
+    let new = || {
+        let file = memfd_create("missed", MemfdFlags::CLOEXEC)?;
+        rustix::fs::fcntl_setfl(&file, OFlags::APPEND).map(|()| file)
+    };
+    // No message may begin in the old stream, and end in the new.
+    let mut connection = io::stdout().lock();
+    dup2_stdout(File::create("/dev/null")?)?;
+    connection.flush()?;
+    dup2_stdout(new()?)?;
+    dup2_stderr(new()?)?;
+    IS_DETACHED.store(true, Relaxed);
+    Ok(())
+}
+
+/// A connection whose far end has crashed takes nothing, and a thread may be waiting to write to it.
+fn release_writers(stream: BorrowedFd) -> io::Result<()> {
+    let is_pipe = rustix::fs::FileType::from_raw_mode(fstat(stream)?.st_mode).is_fifo();
+    if rustix::net::shutdown(stream, rustix::net::Shutdown::Write).is_err()
+        && is_pipe
+        && let Ok(mut reader) = File::open(lockclock_sys::spool::path_of(stream))
+    {
+        threads::spawn(move || io::copy(&mut reader, &mut io::sink()));
+    }
+    Ok(())
+}
+
+/// Passes on to a new head what has been kept, and all that follows.
+pub fn attach(output: OwnedFd, errors: OwnedFd) -> io::Result<()> {
+    let (mut connection, mut complaints) = (io::stdout().lock(), io::stderr().lock());
+    let mut missed = [
+        File::from(connection.as_fd().try_clone_to_owned()?),
+        complaints.as_fd().try_clone_to_owned()?.into(),
+    ];
+    dup2_stdout(output)?;
+    dup2_stderr(errors)?;
+    IS_DETACHED.store(false, Relaxed);
+    let streams: [&mut dyn Write; 2] = [&mut connection, &mut complaints];
+    missed.iter_mut().zip(streams).try_for_each(|(missed, stream)| {
+        missed.rewind()?;
+        io::copy(missed, stream)?;
+        stream.flush()
+    })
 }

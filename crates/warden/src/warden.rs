@@ -7,27 +7,23 @@ use super::label::Label;
 use super::network::{Hearer, Message, Network};
 use super::outage::{self, Outage, Step};
 use super::state::{Reporter, State, Term, Warden};
-use super::streams::{Down, Streams, Up, tell};
+use super::streams::{Down, Start, Streams, Up, tell};
 use super::{budget, dismissals, files, host, input, nodes, offsets};
 use anyhow::Context;
 use lockclock_launch::cluster::Role;
 use lockclock_launch::event::Interrupted;
 use lockclock_launch::nodes::leftovers::Leftovers;
-use lockclock_launch::nodes::ssh;
-use lockclock_launch::nodes::tether::Tether;
 use lockclock_launch::report::Outcome;
 use lockclock_launch::setting::Setting;
 use lockclock_launch::stdin;
 use lockclock_launch::terminal::say;
 use lockclock_launch::threads;
-use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_node::shortage::Gauge;
 use lockclock_node::standing::{Standing, overtaken_by};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::STRANDED_PATIENCE;
 use lockclock_protocol::restart::{Agreement, Beat, Driver, Entry, Note, Peer, Showing, Termination};
-use lockclock_sys::descendants::end_descendants;
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::SignalsInfo;
@@ -55,13 +51,14 @@ const MIN_DISK_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a port is tried that a warden which was killed may still hold.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Serves until the job has ended. Gives how, with the last picture of it that was taken here, and what it has left running.
+/// Serves until the job has ended, for the `head` that has sent this if there is one. Gives how, with the last picture of it that was taken here, and what it has left running.
 pub fn run(
     setting: Setting,
-    streams: Streams,
+    head: Option<Start>,
     report: Reporter,
 ) -> anyhow::Result<(Outcome, Option<Leftovers>)> {
-    let warden = start(setting, streams, report)?;
+    let warden = start(setting, head, report)?;
+    let streams = warden.streams;
     let (mut served, mut picture, mut shown_at_first) = (None, None, None);
     let shown = || warden.with(|state| state.logic.agreement.shown());
     nodes::listen_for_status(&warden)?;
@@ -152,6 +149,7 @@ pub fn run(
     } else if has_left {
         anyhow::bail!(ending.reason.unwrap_or_default());
     } else if let Some(term) = warden.term() {
+        super::attachment::await_head(&warden);
         tell(&Up::Members(term.incarnation.members.iter().map(|member| member.machine).collect()));
     }
     let leftovers = warden.with(|state| {
@@ -179,7 +177,8 @@ fn afford_connections(machine: u16, machines: usize) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {
+fn start(setting: Setting, head: Option<Start>, report: Reporter) -> anyhow::Result<Arc<Warden>> {
+    let streams = if head.is_some() { Streams::Heads } else { Streams::Own };
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
     let terminations =
         setting.data.as_ref().map(|_| SignalsInfo::<WithRawSiginfo>::new([SIGTERM])).transpose()?;
@@ -205,9 +204,9 @@ fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result
         }
         thread::sleep(RETRY_GAP);
     }
-    if streams == Streams::Heads {
+    if let Some(start) = head {
         input::note_source(&warden);
-        obey_head(&warden);
+        super::attachment::attend(&warden, start, obey_head)?;
     } else {
         super::user_signals::start_sharing(warden.clone());
     }
@@ -274,50 +273,33 @@ fn leave_as_spare(warden: &Warden) {
     });
 }
 
-/// Tells the head that this warden listens, and takes its messages from now on. When it hangs up, all ends.
-fn obey_head(warden: &Arc<Warden>) {
-    tell(&Up::Output(0, ByteBuf::new()));
-    let warden = warden.clone();
-    threads::spawn(move || {
-        let own = warden.clone();
-        let is_waiting = move || own.with(|state| !state.logic.agreement.hears_majority(own.now()));
-        let tether = Tether::new(ssh::patience(warden.setting.patience()), || tell(&Up::Beat), is_waiting);
-        for down in control::messages(io::stdin()) {
-            tether.note_heard();
-            warden.with(|state| match down {
-                Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
-                Down::MoreInput(piece) => state.run.workers.feed.more = Some(piece),
-                Down::Adjourn => {
-                    state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
-                    adjourn(&warden)
-                }
-                Down::OutputCut(is_exact) => state.logic.outlet.cut(is_exact),
-                Down::Beat => {}
-                Down::Rewritten(number) => {
-                    state.run.nodes.is_rewritten = state.logic.number() == Some(number)
-                }
-                Down::OutputStalled(shown) => {
-                    let warden = warden.clone();
-                    threads::spawn(move || warden.term().inspect(|term| term.cut_output(shown, true)));
-                }
-                Down::Signal(signal) => super::user_signals::add(signal),
-                Down::Leave => super::steering::obey(&warden, false),
-                Down::Join => super::steering::obey(&warden, true),
-                Down::Replace(machine, host) => warden.setting.replacements.insert(machine, host),
-                Down::Query => describe(state),
-                Down::Begun => state.logic.agreement.note_begun(),
-                Down::Shun(machine) => state.logic.agreement.note_gone(machine),
-                Down::Admit(machine) => state.logic.agreement.note_late(machine),
-                Down::End(ending) => state.logic.agreement.end(ending),
-                Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
-            });
+/// Takes a message of the head's.
+fn obey_head(warden: &Arc<Warden>, state: &mut State, down: Down) {
+    match down {
+        Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
+        Down::MoreInput(piece) => state.run.workers.feed.more = Some(piece),
+        Down::Adjourn => {
+            state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());
+            adjourn(warden)
         }
-        // The head hangs up as soon as it has heard of the program's last children, which may be before this process has gone.
-        if !warden.with(|state| state.spares_leftovers) {
-            end_descendants(&[]);
-            std::process::exit(1);
+        Down::OutputCut(is_exact) => state.logic.outlet.cut(is_exact),
+        Down::Beat | Down::Quit => {}
+        Down::Rewritten(number) => state.run.nodes.is_rewritten = state.logic.number() == Some(number),
+        Down::OutputStalled(shown) => {
+            let warden = warden.clone();
+            threads::spawn(move || warden.term().inspect(|term| term.cut_output(shown, true)));
         }
-    });
+        Down::Signal(signal) => super::user_signals::add(signal),
+        Down::Leave => super::steering::obey(warden, false),
+        Down::Join => super::steering::obey(warden, true),
+        Down::Replace(machine, host) => warden.setting.replacements.insert(machine, host),
+        Down::Query => describe(state),
+        Down::Begun => state.logic.agreement.note_begun(),
+        Down::Shun(machine) => state.logic.agreement.note_gone(machine),
+        Down::Admit(machine) => state.logic.agreement.note_late(machine),
+        Down::End(ending) => state.logic.agreement.end(ending),
+        Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
+    }
 }
 
 /// Sends the head a picture of the job, as `status` would get it here.
@@ -427,6 +409,7 @@ fn beat(warden: &Warden) {
             let last_offsets = offsets::last(state);
             let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.note_refusals(network.refusals());
+            agreement.note_head(now < state.attachment.heard + super::attachment::TAKEOVER_SILENCE);
             agreement.renew_offer(|| Gauge::of_warden().spare());
             // A last beat tells how much output it has shown.
             let is_unwritable =

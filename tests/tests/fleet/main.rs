@@ -1,5 +1,6 @@
 //! `--on-failure restart` on a cluster that changes: racks fail, and machines leave and come.
 
+mod attach;
 mod by_default;
 mod changes;
 mod losses;

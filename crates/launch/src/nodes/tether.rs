@@ -6,9 +6,9 @@
 use crate::stopwatch::Stopwatch;
 use crate::threads;
 use lockclock_sys::descendants::end_descendants;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -26,17 +26,31 @@ impl Tether {
     /// Kills all that this process has started, and exits, once the head has been out of reach for `patience`.
     /// The time does not count in which the job itself `is_waiting` for the network.
     pub fn new(patience: Duration, beat: fn(), is_waiting: impl Fn() -> bool + Send + 'static) -> Self {
+        Self::of(env::var("SSH_CONNECTION").ok(), patience, beat, is_waiting, || {
+            end_descendants(&[]);
+            std::process::exit(1)
+        })
+    }
+
+    /// The same for the `connection` that sshd has described so, with what to do when that is `lost`. It is watched until this is dropped.
+    pub fn of(
+        connection: Option<String>,
+        patience: Duration,
+        beat: fn(),
+        is_waiting: impl Fn() -> bool + Send + 'static,
+        lost: impl FnOnce() + Send + 'static,
+    ) -> Self {
         let has_heard = Arc::<AtomicBool>::default();
-        if let Some(ports) = env::var("SSH_CONNECTION").ok().as_deref().and_then(ports) {
+        if let Some(ports) = connection.as_deref().and_then(ports) {
+            let (beating, watching) = (Arc::downgrade(&has_heard), Arc::downgrade(&has_heard));
             // A beat waits for as long as output does, so it has a thread of its own.
             threads::spawn(move || {
-                loop {
+                while beating.strong_count() > 0 {
                     thread::sleep(BEAT_GAP);
                     beat();
                 }
             });
-            let has_heard = has_heard.clone();
-            threads::spawn(move || watch(&has_heard, ports, patience, is_waiting));
+            threads::spawn(move || await_loss(&watching, ports, patience, is_waiting).map(|()| lost()));
         }
         Self { has_heard }
     }
@@ -46,11 +60,16 @@ impl Tether {
     }
 }
 
-fn watch(has_heard: &AtomicBool, ports: (u16, u16), patience: Duration, is_waiting: impl Fn() -> bool) -> ! {
+fn await_loss(
+    has_heard: &Weak<AtomicBool>,
+    ports: (u16, u16),
+    patience: Duration,
+    is_waiting: impl Fn() -> bool,
+) -> Option<()> {
     let (mut silence, mut stall, mut backoff) = (Stopwatch::start(), Stopwatch::start(), Duration::ZERO);
     loop {
         thread::sleep(BEAT_GAP / 2);
-        if has_heard.swap(false, Relaxed) {
+        if has_heard.upgrade()?.swap(false, Relaxed) {
             silence = Stopwatch::start();
         }
         // The kernel's table is slow to read, so it is left alone while the head speaks.
@@ -60,8 +79,7 @@ fn watch(has_heard: &AtomicBool, ports: (u16, u16), patience: Duration, is_waiti
             // TCP may take as long to find that the cut has healed as it has lasted.
             (stall, backoff) = (Stopwatch::start(), silence.elapsed().min(MAX_BACKOFF));
         } else if stall.elapsed() >= patience + backoff {
-            end_descendants(&[]);
-            std::process::exit(1);
+            return Some(());
         }
     }
 }

@@ -279,6 +279,16 @@ impl Agreement {
         }
     }
 
+    /// Notes whether this warden has just heard the job's head.
+    pub fn note_head(&mut self, is_heard: bool) {
+        self.own.hears_head = is_heard;
+    }
+
+    /// Whether most of the wardens that it hears have.
+    pub fn is_head_heard_elsewhere(&self, now: Duration) -> bool {
+        2 * self.recent(now).filter(|it| it.hears_head).count() > self.recent(now).count()
+    }
+
     /// Notes which machines have answered the last try, and said that no warden listens there.
     pub fn note_refusals(&mut self, machines: BTreeSet<u16>) {
         self.refusals = machines;

@@ -36,6 +36,8 @@ pub struct Beat {
     pub(super) missing: Vec<u16>,
     /// As in [`Lapses`](super::lapses::Lapses). A member that has heard everyone all along learns from it that the network is healing.
     pub(super) healed_links: u64,
+    /// Whether the sender has just heard the job's head.
+    pub(super) hears_head: bool,
     /// Whether some member is known to have voted.
     pub(super) has_failed: bool,
     /// The sender's, with a number that counts its changes. It comes only to one who has a post, and lacks it.

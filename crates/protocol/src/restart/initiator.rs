@@ -75,6 +75,8 @@ struct Initiator<'a, D> {
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
+    /// Whether output waits in the manifest for a new head.
+    awaits_reader: bool,
 }
 
 /// Conducts one incarnation, until it or the job is over.
@@ -89,6 +91,7 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
+        awaits_reader: false,
     };
     initiator.begin().await?;
     initiator.run().await
@@ -399,7 +402,8 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Shows what is left of the manifest's due output, and gives its end once it is known to be out, unless its reader has gone.
-    async fn let_out(&self) -> Result<Option<u64>, Over> {
+    /// If it `may_wait`, that of a job which has lost its head stays in the manifest.
+    async fn let_out(&self, may_wait: bool) -> Result<Option<u64>, Over> {
         let (term, output, output_offset) =
             (self.term, self.manifest.due_output(), self.manifest.output_offset);
         if self.manifest.footprint.owes_output() {
@@ -407,25 +411,42 @@ impl<D: Driver> Initiator<'_, D> {
         }
         // The count on disk may have been lost with the machine that showed what came before.
         term.change(|state| state.agreement.note_shown(output_offset))?;
-        let rest = unshown(output, output_offset, term.change(|state| state.agreement.shown())?);
         let end = output_offset + output.len() as u64;
-        term.change(|state| state.outlet.offer(if rest.is_empty() { 0 } else { end }))?;
-        term.show(end - rest.len() as u64, rest);
-        term.until(|state| match state.agreement.shown() >= end {
-            true => Some(Some(end)),
-            false => state.outlet.is_cut().then_some(None),
-        })
-        .await
+        loop {
+            let (shown, reader) = term.change(|state| (state.agreement.shown(), state.outlet.reader()))?;
+            if reader.is_some() {
+                let rest = unshown(output, output_offset, shown);
+                term.change(|state| state.outlet.offer(if rest.is_empty() { 0 } else { end }))?;
+                term.show(end - rest.len() as u64, rest);
+            }
+            let outcome = term.until(|state| match state.agreement.shown() >= end {
+                true => Some(Some(Some(end))),
+                false if state.outlet.is_cut() || may_wait && state.outlet.may_keep(output.len()) => {
+                    Some(Some(None))
+                }
+                false => (state.outlet.reader() != reader).then_some(None),
+            });
+            if let Some(outcome) = outcome.await? {
+                return Ok(outcome);
+            }
+        }
     }
 
     /// Shows the last checkpoint's output, and ends the job if that was the program's end.
     async fn show(&mut self) -> Result<(), Over> {
+        self.show_or_keep(self.manifest.ending.is_none()).await
+    }
+
+    async fn show_or_keep(&mut self, may_wait: bool) -> Result<(), Over> {
         // The manifest has it on disk, and so will the next.
         if self.term.rules().is_output_relayed && self.manifest.ending.is_none() && self.news()?.1 {
             return Ok(());
         }
         let term = self.term;
-        let end = match self.let_out().await? {
+        let end = self.let_out(may_wait).await?;
+        self.awaits_reader =
+            end.is_none() && term.change(|state| !state.outlet.is_cut() && !state.owes_output())?;
+        let end = match end {
             Some(end) => end,
             None if self.manifest.ending.is_none() => return Ok(()),
             None => {
@@ -475,7 +496,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.manifest.note_output();
         self.manifest.filtered_at = self.term.change(|state| state.agreement.filtered_at())?;
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
-        planted::bug!(OutputLetOutEarly => self.let_out().await?);
+        planted::bug!(OutputLetOutEarly => self.let_out(false).await?);
         let has_stashes =
             self.term.change(|state| state.heritage.iter().any(|it| !it.undo.stashes().is_empty()))?;
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;

@@ -8,6 +8,9 @@
 use super::Agreement;
 use serde::{Deserialize, Serialize};
 
+/// So much may wait in the checkpoints of a job that has no head. Then the program waits too.
+const MAX_KEPT_BYTES: usize = 64 << 20;
+
 /// What a disk says besides the count of the bytes that have been shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Showing {
@@ -35,6 +38,9 @@ pub struct Outlet {
     /// Where the output ends that it may have handed on.
     offered: u64,
     is_cut: bool,
+    /// How many heads it has lost, and whether it has none now.
+    lost_readers: u32,
+    is_unattended: bool,
 }
 
 impl Outlet {
@@ -42,6 +48,36 @@ impl Outlet {
         let since = self.leads_since.filter(|_| number == self.number + 1);
         (self.number, self.leads_since, self.is_open) =
             (number, leads.then(|| since.unwrap_or(number)), false);
+    }
+
+    /// Notes that its head has gone.
+    pub fn lose_reader(&mut self) {
+        (self.lost_readers, self.is_unattended) = (self.lost_readers + 1, true);
+    }
+
+    /// Notes that another has come, to which all must be offered again that is not known to have been shown.
+    pub fn gain_reader(&mut self) {
+        self.is_unattended = false;
+    }
+
+    /// Whether it has none.
+    pub fn is_unattended(&self) -> bool {
+        self.is_unattended
+    }
+
+    /// Tells the present one from the others.
+    pub fn reader(&self) -> Option<u32> {
+        (!self.is_unattended).then_some(self.lost_readers)
+    }
+
+    /// Whether the job goes on though so many bytes wait for the next.
+    pub fn may_keep(&self, bytes: usize) -> bool {
+        self.is_unattended && bytes < MAX_KEPT_BYTES
+    }
+
+    /// Where the output ends that it may have handed on.
+    pub fn offered(&self) -> u64 {
+        self.offered
     }
 
     /// Whether the reader has gone since SIGTERM came, so that the rest is kept for the job that resumes.

@@ -171,7 +171,7 @@ impl Head<'_> {
     fn start_again(&mut self, machine: u16, is_quiet: bool) -> anyhow::Result<()> {
         self.wardens.add(
             machine,
-            start(self.setting, &self.surroundings, machine, self.events.clone(), is_quiet, None)?,
+            start(self.setting, Some(&self.surroundings), machine, self.events.clone(), is_quiet, None)?,
         );
         self.changes.connected.insert(machine);
         self.changes.newcomers.insert(machine);

@@ -100,7 +100,7 @@ impl<D: Driver> Initiator<'_, D> {
             state.run.is_flowing = true;
             std::mem::take(&mut state.run.output)
         })?;
-        self.show_unsaved(output).await?;
+        self.show_unsaved(output, true).await?;
         self.term.change(|state| state.run.is_flowing = false)
     }
 

@@ -132,12 +132,18 @@ impl<D: Driver> Initiator<'_, D> {
             let left = patience.saturating_sub(term.now() - start);
             let setbacks = Some(self.setbacks).filter(|_| term.rules().is_best_effort);
             let must_give_way = |state: &State| setbacks.is_some_and(|it| it.must_give_way(state));
+            let awaits_reader = self.awaits_reader;
+            let has_reader = |state: &mut State| awaits_reader && !state.outlet.is_unattended();
             let look = |state: &mut State| match is_due(state) {
-                false => (!state.run.gatherings.is_empty() || must_give_way(state)).then_some(false),
+                false => (!state.run.gatherings.is_empty() || must_give_way(state) || has_reader(state))
+                    .then_some(false),
                 true => Some(true),
             };
             match term.watch(left, look).await? {
                 Some(false) if !left.is_zero() => {
+                    if term.change(has_reader)? {
+                        self.show().await?;
+                    }
                     self.gather().await?;
                     if setbacks.is_some() {
                         self.give_way().await?;
@@ -165,7 +171,8 @@ impl<D: Driver> Initiator<'_, D> {
         if asked.iter().any(|it| it.1 == Gathering::Show || it.1 == Gathering::Measure && has_changed) {
             self.show_early().await?;
         }
-        let held = term.change(|state| state.run.output.len() as u64)?;
+        let kept = if self.awaits_reader { self.unconfirmed()?.1.len() } else { 0 };
+        let held = term.change(|state| (kept + state.run.output.len()) as u64)?;
         asked.into_iter().try_for_each(|(peer, _)| term.send(peer, Note::Gathered(held)))
     }
 
@@ -181,20 +188,20 @@ impl<D: Driver> Initiator<'_, D> {
         })?;
         let rewrites: Vec<Rewrite> = rewrites;
         if output.is_empty() && rewrites.is_empty() {
-            return Ok(());
+            return if self.awaits_reader { self.show_or_keep(false).await } else { Ok(()) };
         } else if !is_barred {
             term.bar(HAS_LOOKED)?;
         }
         Arc::make_mut(&mut manifest.rewrites).extend(rewrites);
-        self.show_unsaved(output).await
+        self.show_unsaved(output, false).await
     }
 
     /// Shows output that no checkpoint has. Every member must know that the job cannot go back.
-    pub(super) async fn show_unsaved(&mut self, output: Vec<u8>) -> Result<(), Over> {
+    pub(super) async fn show_unsaved(&mut self, output: Vec<u8>, may_wait: bool) -> Result<(), Over> {
         let (term, manifest) = (self.term, &mut self.manifest);
         Arc::make_mut(&mut manifest.output).extend(output);
         manifest.unfinished = if term.rules().needs_whole_lines { unfinished(&manifest.output) } else { 0 };
         manifest.note_output();
-        self.show().await
+        self.show_or_keep(may_wait).await
     }
 }

@@ -1,0 +1,1 @@
+../../../harness/count_until_told.c
