@@ -1,5 +1,6 @@
 // Programs for a job that names no mode. The argument says which.
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -69,9 +70,23 @@ static int edit(void) {
     return printf("%ld\n", ftell(stdout)) < 0;
 }
 
+static void *kill_itself(void *how) {
+    puts("begun"), fflush(stdout);
+    if (!strcmp(how, "kill")) kill(getpid(), SIGKILL);
+    if (!strcmp(how, "kill-by-raise")) raise(SIGKILL);
+    if (system("kill -9 $PPID") == 0) pause();
+    return NULL;
+}
+
+static int kill_from_thread(char *how) {
+    pthread_t thread;
+    return pthread_create(&thread, NULL, kill_itself, how) || pthread_join(thread, NULL);
+}
+
 int main(int count, char **arguments) {
     int ends[2];
     if (count != 2 || (!strcmp(arguments[1], "hold-a-pipe") && pipe(ends))) return 1;
+    if (!strncmp(arguments[1], "kill", 4)) return kill_from_thread(arguments[1]);
     if (!strcmp(arguments[1], "edit")) return edit();
     if (!strcmp(arguments[1], "count")) return count_files();
     return !strcmp(arguments[1], "converse") ? converse() : !strcmp(arguments[1], "add-up") ? add_up() : hold();

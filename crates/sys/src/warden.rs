@@ -296,6 +296,9 @@ pub struct Tally {
     pub written: PageMap,
 }
 
+/// The text of a [`Change::Irreversible`] that only a job which has named no mode takes for one.
+pub const KILLED_ITSELF: &str = "sent itself SIGKILL";
+
 /// Something outside the job's memory that a worker is about to change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {

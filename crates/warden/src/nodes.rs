@@ -306,6 +306,9 @@ impl Tap {
         let (setting, host) = (&self.setting, self.setting.host(slot));
         // A node kills only ranks, and those only once the job has ended. One that has left may still hold others' writes.
         let is_by_node = state.logic.run.ending.is_some() && setting.job.mode != Mode::Threads;
+        // Where going back is no help, a job that has named no mode ends as under `stop`, with its output and its status.
+        let is_programs_end =
+            setting.is_best_effort() && (state.logic.is_barred() || self.term.incarnation.is_last_try());
         match news {
             News::Notice(Notice::Changed { lost, .. }) => {
                 Some(format!("a node on {} went silent", setting.host(lost.first()?.slot)))
@@ -313,7 +316,7 @@ impl Tap {
             _ if state.run.nodes.finished.contains(&slot) => None,
             News::Gone(how) | News::Notice(Notice::Left(how)) => Some(format!("the node on {host} {how}")),
             News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), died })
-                if *died || !is_by_node =>
+                if (*died || !is_by_node) && !is_programs_end =>
             {
                 Some(format!("{} on {host} {exit}", setting.worker(*worker)))
             }

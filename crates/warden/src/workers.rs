@@ -15,7 +15,7 @@ use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Attempt, Draw, Driver, Over, Place, Record, Was};
 use lockclock_sys::descendants::children_of;
-use lockclock_sys::warden::{self, Change, FromWorker, Name, ToWorker, encode};
+use lockclock_sys::warden::{self, Change, FromWorker, KILLED_ITSELF, Name, ToWorker, encode};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::Pid;
@@ -152,6 +152,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 calls.end(&recorder, thread, ending, outcome)?;
                 settle_looks()?;
                 calls.send_unless(|| has_more_to_say(socket))
+            }
+            FromWorker::Change(Change::Irreversible(what))
+                if what == KILLED_ITSELF && !term.warden.setting.is_best_effort() =>
+            {
+                grant()?
             }
             FromWorker::Change(change) => {
                 if let Change::InheritedOffset(file) = change {

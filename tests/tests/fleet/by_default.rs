@@ -157,3 +157,14 @@ fn a_checkpoint_gives_its_memory_to_the_program_and_the_next_is_whole() {
     kill(&await_protection(&sandbox, &job), &[2]);
     assert!(finish(&sandbox, job).contains("127.0.0.2 was lost; going back to checkpoint"));
 }
+
+#[test]
+fn a_program_that_kills_itself_ends_with_its_output_and_its_status() {
+    let sandbox = sandbox();
+    for story in ["kill", "kill-by-raise", "kill-by-child"] {
+        let finished = sandbox.start(&format!("run --nodes 3 -- ./unnamed {story}")).finish();
+        let said = &finished.stderr;
+        assert_eq!((finished.status.code(), &*finished.stdout), (Some(137), "begun\n"), "{story}: {said}");
+        assert!(!said.contains("going back"), "{story}: {said}");
+    }
+}

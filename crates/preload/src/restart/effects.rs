@@ -12,7 +12,7 @@ use crate::base::system_call::{SystemCall, borrow};
 use crate::base::system_calls::{self, Deed, Effect};
 use libc::*;
 use lockclock::runtime;
-use lockclock_sys::warden::{Change, Name};
+use lockclock_sys::warden::{Change, KILLED_ITSELF, Name};
 use rustix::fs::{AtFlags, FileType, OFlags, Stat, fcntl_getfl, fstat, major, minor, statat};
 use rustix::net::sockopt::{Timeout, socket_timeout, socket_type};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
@@ -79,7 +79,7 @@ pub fn may_matter(call: SystemCall) -> bool {
         Effect::Repeatable if locks::may_try(call) => !runtime::inside() || is_deputy(),
         Effect::Repeatable => HIDES.get() && LOOKS.iter().any(|it| it.0 == call.number) && !runtime::inside(),
         Effect::Judged if call.deed() == Deed::Send => call.destinations().next().is_some(),
-        Effect::Judged if call.signals_own_thread() => false,
+        Effect::Judged if call.signals_own_thread() => kills_itself(call),
         Effect::Judged if call.number == SYS_ioctl => request & IOCTL_WRITES != 0,
         _ => true,
     }
@@ -147,10 +147,21 @@ fn judge(call: SystemCall) -> Option<Change> {
                 None
             }
         }
+        _ if kills_itself(call) => irreversible(KILLED_ITSELF),
         SYS_tgkill | SYS_rt_tgsigqueueinfo if call.arguments[2] as c_int == 0 => None,
         _ if second as c_int == 0 || is_own(first as pid_t) => None,
         _ => irreversible("signalled another program"),
     }
+}
+
+fn kills_itself(call: SystemCall) -> bool {
+    let signal = match call.number {
+        SYS_kill | SYS_rt_sigqueueinfo => call.arguments[1],
+        SYS_tgkill | SYS_rt_tgsigqueueinfo => call.arguments[2],
+        _ => return false,
+    };
+    signal as c_int == SIGKILL
+        && [signals::own_process(), signals::own_thread()].contains(&(call.arguments[0] as pid_t))
 }
 
 /// Whether a `chown` can do anything. As root, SQLite gives each journal the owner that it has already. `None` if there is no such file.

@@ -175,6 +175,11 @@ impl Incarnation {
         self.suspect.is_some() && self.futile >= MAX_FUTILE - LAST_TRIES
     }
 
+    /// Whether the job has gone back to its checkpoint as often as it will without losing a machine.
+    pub fn is_last_try(&self) -> bool {
+        self.futile + 1 >= MAX_FUTILE
+    }
+
     /// Whether so many are most of its members.
     pub fn is_majority(&self, count: usize) -> bool {
         2 * count > self.members.len()
