@@ -9,7 +9,7 @@ export TMPDIR=$PWD DEVITO_LANGUAGE=openmp OMP_NUM_THREADS=24 NUMBA_NUM_THREADS=2
 read -ra size <<<"${SIZE:-}"
 case $program in
 fwi) script=("$examples/devito/fwi.py" --shape 512 160 160 --steps 400 --shots 2 --iterations 2 "${size[@]}") ;;
-kirchhoff) script=("$examples/numba/kirchhoff.py" 192 10000) ;;
+kirchhoff) script=("$examples/numba/kirchhoff.py" 160 8000) ;;
 start) script=(-c "import devito, h5py, scipy.optimize, tqdm; list(tqdm.tqdm(range(1)))") ;;
 esac
 run=()
