@@ -26,4 +26,4 @@ Each rest that is logged costs two records, and `tee` comes to rest after every 
 
 A test that freezes the wardens hung, since its shell now waited to print "Terminated".
 
-**What is left** is a race with a call of the child's own, which no lock orders: a write that comes before the watcher has seen that call's end, and that leaves the length as the child's could, or whose machine is lost first. A file that the child has mapped counts as being written for as long as it is open.
+**What is left** is a race with a call of the child's own, which no lock orders: a write that comes before the watcher has seen that call's end, and that leaves the length as the child's could, or whose machine is lost first. A file that the child has mapped counts as being written for as long as it is open, but may not grow without a call: an independent check found that it did.

@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. Each call that changes a file is reported, and is over when its thread has made another, has ended, or is seen
 //! elsewhere. Until the next the file *rests*, and must stay as it is. Between two writes it may be no longer than they explain.
-//! Stores are not reported, so a file that has been mapped never rests while a process has it. A file server learns of the last writes
+//! Stores are not reported, so a file that has been mapped never rests while a process has it, but only a call can lengthen it. A file server learns of the last writes
 //! within the `close`, and only then gives the file its time. So there the next call counts too, and a file that stays open is synced.
 
 use super::writes::Write;
@@ -68,6 +68,14 @@ impl Opening {
     fn is_disturbed(&self, path: &Path) -> bool {
         self.limit.is_some_and(|it| length_of(path) > it)
             || self.rest.and_then(|it| it.1).is_some_and(|it| it != trace_of(path))
+    }
+
+    /// Whether it has become longer than it was when its last call had ended.
+    fn has_outgrown(&mut self, path: &Path) -> bool {
+        if self.limit.is_none() && !self.reasons.iter().any(|it| matches!(it, Reason::Call(_))) {
+            self.limit = Some(length_of(path));
+        }
+        self.limit.is_some_and(|it| length_of(path) > it)
     }
 
     fn is_only_open(&self) -> bool {
@@ -150,12 +158,16 @@ impl Openings {
             // An error is the child's own to meet, and can only make the file seem to be another's.
             let _is_synced = std::fs::File::open(path).and_then(|it| it.sync_data());
         }
+        let outgrown = Vec::from_iter(self.all.iter_mut().filter_map(|(path, it)| {
+            (self.mapped.contains(path) && Some(&**path) != writing && it.has_outgrown(path))
+                .then(|| path.clone())
+        }));
         let take = |path: PathBuf| {
             let is_disturbed = self.all.remove(&path)?.is_disturbed(&path);
             // A folder's trace says nothing that could go out of date.
             (!path.is_dir()).then(|| Left { trace: trace_of(&path), path, is_disturbed })
         };
-        closed.into_iter().chain(resting).filter_map(take).collect()
+        closed.into_iter().chain(resting).chain(outgrown).filter_map(take).collect()
     }
 
     /// Tells whether it is time to log that.

@@ -65,6 +65,7 @@ impl Write {
         let [_, address, count, place, ..] = call.arguments;
         let (start, count) = match call.number? {
             libc::SYS_mmap if flags & O_ACCMODE != O_RDWR => return None,
+            libc::SYS_mmap => ((0, false), Some(0)),
             libc::SYS_write => ((offset, true), Some(count)),
             libc::SYS_writev => ((offset, true), total(call, address, count)),
             libc::SYS_pwrite64 => ((place, false), Some(count)),
