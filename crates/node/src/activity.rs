@@ -93,6 +93,7 @@ impl Activity {
             | Request::Overwrite(..)
             | Request::Discard(_)
             | Request::Exclusive(_)
+            | Request::Sit
             | Request::Refresh => Wait::Page,
             Request::Publish { .. }
             | Request::Store(_)

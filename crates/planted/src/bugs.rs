@@ -258,6 +258,10 @@ pub enum Bug {
     UnsavedBytesPublished,
     /// A worker that has used a lock passes a barrier on a seat, without a round.
     SeatTakenAfterLock,
+    /// Where it may, its team's next barrier with other nodes has no round either.
+    SeatedLockOwesNoRound,
+    /// Or its team's next publication pays no debt.
+    SeatedDebtsUnpaid,
     /// A worker that passes a barrier on a seat keeps its stale pages.
     SeatIgnoresInvalidations,
     /// A worker waits on a seat for ever, while a stranger waits for it at the registry.

@@ -196,6 +196,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::RunnersRoomIgnored,
     Bug::SavedBehindBarriers,
     Bug::SavedPageNotPinned,
+    Bug::SeatedDebtsUnpaid,
+    Bug::SeatedLockOwesNoRound,
     Bug::SeatHidesHeldBackBytes,
     Bug::SeatKeepsPublishedBytes,
     Bug::SectionNeverCut,

@@ -3,12 +3,16 @@
 //! Why it is safe. The team shares the image, so each member sees the others' unlocked writes at once. Other nodes do
 //! not, so the worker must then have the node publish for its team before it synchronises in any other way.
 //! A member that has so synchronised may know of saved writes that only a round can bring. It goes to the registry.
+//!
+//! But not where unlocks run ahead and nodes keep debts. There, all that a member knows of is in its node's pages, or has made them stale,
+//! once the node has taken in its posted releases. So it only tells the node. Each member then pays the node's debts at its next publication,
+//! and has a round at its next barrier that is not on a seat.
 
 use super::Worker;
 use super::plan::Step;
 use crate::barrier::seat::{Arrival, Fate, Seat};
 use crate::types::call::{Answer, Barrier, Memory};
-use crate::wire::request::{Pass, Request};
+use crate::wire::request::{Pass, Request, Within, WriteBack};
 
 #[derive(Default)]
 pub(super) struct Meetings {
@@ -17,6 +21,10 @@ pub(super) struct Meetings {
     /// Where it waits, and for which barrier.
     pub waiting: Option<(Arrival, Barrier)>,
     pub must_publish: bool,
+    /// Unlocks run ahead, so that a seat may be taken after a lock.
+    pub sits_after_locks: bool,
+    /// It has passed such a seat since it last had its node's debts paid.
+    pub may_owe: bool,
     /// Since its last barrier it has held no lock and joined no thread.
     pub has_only_stepped: bool,
     /// It will come straight back from its next barrier.
@@ -28,6 +36,10 @@ pub(super) struct Meetings {
 }
 
 impl Meetings {
+    pub fn new(sits_after_locks: bool) -> Self {
+        Self { sits_after_locks, ..Self::default() }
+    }
+
     /// Takes the node's word on which seats the worker has.
     pub fn set_seats(&mut self, seats: &[(Barrier, Seat)]) {
         let seen =
@@ -46,6 +58,14 @@ impl Worker {
         let may_sit = !self.writes.in_section() && !must_send;
         let seat = self.meetings.seats.iter().find(|seat| seat.0 == barrier && may_sit);
         planted::bug!(SeatTakenAfterLock => self.meetings.has_only_stepped |= seat.is_some());
+        let is_open = seat.is_some_and(|(_, seat, _)| !seat.is_closed(memory.image()));
+        if is_open && !self.meetings.has_only_stepped && self.meetings.sits_after_locks && self.is_gated() {
+            self.meetings.has_only_stepped = true;
+            self.steps.push_front(Step::Meet(barrier));
+            self.steps.push_front(Step::Send(Request::Sit.into()));
+            let publish = Request::Publish { write_back: WriteBack::Nothing, within: Within::NOWHERE };
+            return self.steps.push_front(Step::Send(publish.into()));
+        }
         let fate = match (barrier, seat) {
             (Barrier::At { count, .. }, Some((_, seat, _))) if self.meetings.has_only_stepped => {
                 seat.arrive(count, memory.image())
@@ -69,6 +89,8 @@ impl Worker {
             Fate::Passed { serial } => {
                 self.outcome = Some(Ok(Answer::Passed { serial }));
                 (self.meetings.must_publish, self.meetings.stays) = (true, false);
+                self.meetings.may_owe = self.meetings.sits_after_locks;
+                planted::bug!(SeatedDebtsUnpaid => self.meetings.may_owe = false);
                 self.steps.push_front(Step::LeaveSeat(barrier));
             }
         }

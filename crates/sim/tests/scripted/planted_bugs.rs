@@ -119,6 +119,8 @@ catches! {
     frameless_fetch: FetchOutlivesItsFrame by an_owner_s_admission_may_overtake_a_fetch_that_brings_only_what_a_frame_lacked,
     lost_diff: LentWithoutLostDiff by a_page_is_not_lent_without_the_diff_that_died_with_its_writer,
     lost_marker: DeadWritersMarkerSkipped by an_owner_does_not_pass_a_barrier_without_the_diff_that_died_with_its_writer,
+    seated_round: SeatedLockOwesNoRound by what_a_member_wrote_under_a_lock_is_passed_on_by_another_ones_barrier,
+    seated_debt: SeatedDebtsUnpaid by and_by_its_publication_after_a_failed_try,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     buried_reuse: RewriteBuriesOwnBytes by a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones,
     early_unlock: UnlockOvertakesUnlockedWrites by a_mutex_does_not_overtake_the_buffer_that_it_hands_over,

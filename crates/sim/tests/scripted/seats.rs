@@ -1,9 +1,11 @@
 //! Barriers whose team is all on one node. Workers 2 and 3 are on machine 1.
 
 use crate::story::{Story, after, barrier_of};
+use lockclock_memory::Address;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::job::{Consistency, OnFailure, Regime};
+use lockclock_sim::program::Patience;
 
 /// Elsewhere any unlock that has written takes every team from its seat, for one meeting.
 fn running_ahead() -> Story {
@@ -42,6 +44,47 @@ pub fn a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before() {
 
     assert_eq!(story.gets(3, x), 5);
     story.meet_on_seat(&[2, 3]);
+}
+
+/// Worker 2 writes a word under a lock, and then meets worker 3 on their seat. Worker 4 has an old copy.
+fn seated_after_a_lock() -> (Story, Address) {
+    let mut story = running_ahead();
+    let x = story.page_at(&[3]);
+    let lock = story.lock_at(&[0], x);
+    story.seat(&[2, 3]);
+    story.meet(&[3, 4]);
+    assert_eq!((story.gets(3, x), story.gets(4, x)), (0, 0));
+    let rounds = story.total(|it| it.rounds);
+    for value in 1..=5 {
+        story.writes(2, lock, x, value);
+        story.meet_on_seat(&[2, 3]);
+        assert_eq!(story.gets(3, x), value);
+        story.meet_on_seat(&[2, 3]);
+    }
+    assert_eq!(story.total(|it| it.rounds), rounds);
+    (story, x)
+}
+
+#[test]
+pub fn what_a_member_wrote_under_a_lock_is_passed_on_by_another_ones_barrier() {
+    let (mut story, x) = seated_after_a_lock();
+    story.meet(&[3, 4]);
+
+    assert_eq!(story.gets(4, x), 5);
+}
+
+#[test]
+pub fn and_by_its_publication_after_a_failed_try() {
+    let (mut story, x) = seated_after_a_lock();
+    let held = story.lock_at(&[2], x);
+    story.does(6, async move |t| t.lock(held).await);
+    story.does(3, async move |t| {
+        assert_eq!(t.call(Call::TryLock(held), Patience::Endless).await, Err(Refusal::Busy));
+        t.just(Call::Publish).await;
+    });
+    story.does(4, async |t| t.just(Call::Alive(t.id)).await);
+
+    assert_eq!(story.gets(4, x), 5);
 }
 
 #[test]

@@ -109,6 +109,8 @@ pub(crate) struct Client {
     pub adjourned: Option<(Barrier, Option<Outcome>)>,
     /// It has run since it arrived there, and may have used locks that the barrier has not written back.
     pub has_run_since_arrival: bool,
+    /// A meeting on a seat may have shown it writes that are not in their pages, so its next barrier elsewhere needs a round.
+    pub owes_round: bool,
     /// The lock for which it has adjourned its wait, and how many of this node's workers were ahead of it.
     pub place: Option<(LockId, usize)>,
     /// The requests that have come behind a posted release which has had to wait.

@@ -60,11 +60,22 @@ impl Agent {
     /// A worker has published, and goes to its team's mesh, if that has one, or else to the registry.
     pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes, cx: &mut Context) {
         let number = self.await_answer(worker, Question::Barrier(barrier));
-        let needs_round = wishes.needs_round || self.may_miss_saves(cx);
+        let owes_round = std::mem::take(&mut self.clients.of(worker).owes_round);
+        planted::bug!(SeatedLockOwesNoRound => let owes_round = false);
+        let needs_round = wishes.needs_round || owes_round || self.may_miss_saves(cx);
         let wishes = Wishes { needs_round, ..wishes };
         self.arrivals.arrive(Arrival { worker, number, barrier, needs_round });
         if !self.meshes.gather(worker, barrier, wishes) {
             self.arrivals.submit(worker, self.pages.in_flight.updates(), cx);
+        }
+    }
+
+    /// A worker that has used locks is about to take a seat.
+    pub(super) fn owe_round(&mut self, worker: WorkerId) {
+        for member in self.seating.team_of(worker) {
+            if self.clients.knows(member) {
+                self.clients.of(member).owes_round = true;
+            }
         }
     }
 

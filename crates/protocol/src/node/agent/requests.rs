@@ -157,7 +157,10 @@ impl Agent {
                 let pages = self.pages.take_back(worker, false, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
-            Request::Refresh => {
+            Request::Refresh | Request::Sit => {
+                if let Request::Sit = request {
+                    self.owe_round(worker);
+                }
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }

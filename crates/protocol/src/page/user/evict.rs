@@ -36,12 +36,19 @@ pub(super) struct Cache {
     /// Those of them that only `main` has used here, and how many pages of such blocks have been spilled.
     filled: BTreeSet<Block>,
     spilled: usize,
+    /// The machine's looks at its memory for which spreading rests. Each start of a thread would wait for what is on its way.
+    resting: u8,
     /// The bytes that count against `--cache`, and the pages that the machine still wants back.
     charge: usize,
     shortage: usize,
 }
 
 impl Cache {
+    /// A thread is being started. Spreading goes on once none has been between two looks.
+    pub fn note_spawn(&mut self) {
+        self.resting = 2;
+    }
+
     /// Whether the queue has more than it should. Its newest blocks stay, since workers may still be filling them.
     fn is_overfull(&self, cx: &Context) -> bool {
         let (limits, blocks) = (&cx.job.limits, self.queue.len());
@@ -80,7 +87,7 @@ impl PageUser {
 
     /// The machine would like so many pages back, whatever it wanted before.
     pub fn handle_shortage(&mut self, pages: usize, cx: &mut Context) {
-        self.cache.shortage = pages;
+        (self.cache.shortage, self.cache.resting) = (pages, self.cache.resting.saturating_sub(1));
         self.accounts.find_deaf();
         self.make_room(cx);
     }
@@ -118,6 +125,7 @@ impl PageUser {
         }
         let window = cx.job.limits.spilling_pages;
         while self.cache.spilled >= SPREADING_FACTOR * window
+            && self.cache.resting == 0
             && self.in_flight.pages() <= window / SPREADING_FACTOR
             && let Some(&block) = self.cache.filled.first()
         {

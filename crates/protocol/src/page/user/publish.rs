@@ -60,6 +60,7 @@ impl PageUser {
         let account = self.accounts.of(publisher.worker);
         if publisher.occasion == Occasion::Spawn {
             blocks.extend(&account.writing);
+            self.cache.note_spawn();
         }
         if let Some(Publication(_, Stage::Comparing(earlier))) = account.publication.take() {
             blocks.extend(earlier);
