@@ -29,6 +29,6 @@ What is left is our `malloc`, in an unoptimised build. To make no count atomic a
 
 ## Other things
 
-- **Every thread still loads LLVM,** which takes about a second and memory for a copy. One cause is mended: LLVM opens the program as a global library, and such a load needed its caller.
-  The other is that Numba's pool needs `libdl.so.2` or the like, which first came with LLVM, and a load needs the whole load that brought a file. That is read from the catalogue's lists, and not proved.
+- Every thread loaded LLVM, 179 MB, for two reasons. LLVM opens the program as a global library, and such a load needed its caller. And Numba's pool needs `libdl.so.2`, which had come with LLVM,
+  and a load needed the whole load that had brought a file. Mending the first alone gained nothing. Threads still load NumPy, which brings `libstdc++`.
 - `workqueue` works, now that `main` is single beside its sleeping threads. TBB is refused, and is last in Numba's order.

@@ -18,6 +18,10 @@ use std::cell::Cell;
 use std::ffi::CStr;
 use std::ptr::null_mut;
 
+/// These are empty since glibc 2.34, but most wheels need them. Each load lists them as its own, or it would need the whole of whichever
+/// load happened to bring them in.
+const LIBCS_STUBS: [&[u8]; 3] = [b"libdl.so.2", b"libpthread.so.0", b"librt.so.1"];
+
 static DLSYM: Next = Next::new("dlsym\0");
 static DLVSYM: Next = Next::new("dlvsym\0");
 static DLINFO: Next = Next::new("dlinfo\0");
@@ -151,6 +155,8 @@ fn list(mut request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Op
     }
     let mut names: Vec<_> = arrivals.iter().flat_map(|arrival| arrival.object.needed()).collect();
     names.extend(request.name.as_deref().map(|name| image::file_name(name.to_bytes())));
+    let is_stub = |name: &mut &[u8]| !arrivals.is_empty() && LIBCS_STUBS.contains(name);
+    let stubs = Vec::from_iter(names.extract_if(.., is_stub).filter_map(catalogue::file_called));
     let rivals = rivals_of(&arrivals, request.mode);
     let mut needs = catalogue::find_all(|load| {
         let is_named = |file: &catalogue::File| names.contains(&&*file.link_name);
@@ -160,7 +166,7 @@ fn list(mut request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> Op
             || load.files.iter().any(is_named)
     });
     needs.extend(earlier);
-    let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).collect();
+    let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).chain(stubs).collect();
     let load = Load { request, maker: me(), files, needs };
     let index = catalogue::add(&load);
     HANDLES.with(|handles| handles.insert(index, handle));

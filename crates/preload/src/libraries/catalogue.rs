@@ -116,6 +116,11 @@ pub fn load_around(address: usize) -> Option<usize> {
     })
 }
 
+/// The file that others need by this name.
+pub fn file_called(name: &[u8]) -> Option<File> {
+    KNOWN.with(|known| known.iter().flat_map(|load| &load.files).find(|it| it.link_name == name).cloned())
+}
+
 /// The file that was found at `path`, or that lies at `real_path`, and the worker that loaded it.
 pub fn file_at(path: &CStr, real_path: Option<&CStr>) -> Option<(WorkerId, File)> {
     let is_it =
