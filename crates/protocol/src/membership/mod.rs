@@ -17,6 +17,7 @@ mod leader_policy;
 mod lease;
 mod lifecycle;
 mod local_member;
+mod pace;
 mod placement;
 mod raft_group;
 mod step;

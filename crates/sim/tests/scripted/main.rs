@@ -37,6 +37,7 @@ mod restarts;
 mod roll_calls;
 mod seats;
 mod sharing;
+mod slow_homes;
 mod spawns;
 mod spills;
 mod story;
