@@ -98,8 +98,6 @@ pub enum Bug {
     HomeWitnessesOverAGap,
     /// A deposit waits for company, though a worker waits for it to be saved.
     DepositNotHurried,
-    /// A slow node's shard goes to any node, whose death with the backup's is then fatal.
-    ReliefMakesNewPairs,
     /// A witness is told to drop releases that are not saved yet.
     WitnessDropsUnsaved,
     /// A witness does not submit what it keeps when an epoch begins.

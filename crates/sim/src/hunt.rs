@@ -234,7 +234,6 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::WitnessesTakenForOne,
     Bug::HomeWitnessesOverAGap,
     Bug::DepositNotHurried,
-    Bug::ReliefMakesNewPairs,
     Bug::WorkersRunOnAtRegrouping,
     Bug::WriteBackOvertakesRelease,
     Bug::WriteUnderWayCounted,

@@ -28,8 +28,6 @@ pub enum ViewChange {
     Settle,
     /// These are the voters now: one more or one fewer than before.
     Voters(Vec<NodeId>),
-    /// Has others begin to take over the shards that these slow nodes lead. It starts a new epoch.
-    Relieve(Vec<NodeId>),
 }
 
 /// One attempt to form a job.
@@ -133,10 +131,6 @@ impl Configuration {
                 self.placement.settle();
                 self.begin_epoch();
             }
-            ViewChange::Relieve(slow) => {
-                self.placement.move_homes_from(slow, &self.seated());
-                self.begin_epoch();
-            }
             ViewChange::Voters(voters) => {
                 self.voters.clone_from(voters);
                 self.generation.0 += 1;
@@ -188,12 +182,6 @@ impl Configuration {
     /// Takes what the job's formation settled. No view depends on it.
     pub fn adopt(&mut self, formation: Formation, crews: Crews) {
         (self.job.workers_per_node, self.job.crews) = (formation.workers_per_node, crews);
-    }
-
-    /// Whether [`ViewChange::Relieve`] would move anything, and nothing else is being moved or repaired.
-    pub fn can_relieve(&self, slow: &[NodeId]) -> bool {
-        let is_still = self.placement.is_all_filled() && !self.placement.has_surplus();
-        is_still && !slow.is_empty() && self.placement.clone().move_homes_from(slow, &self.seated()) > 0
     }
 
     pub fn majority(&self) -> usize {

@@ -2,7 +2,6 @@
 //! repeated or late. The sender repeats each until it sees the effect.
 
 use super::configuration::{Configuration, Formation, Generation, ViewChange};
-use super::pace::Pace;
 use crate::types::crews::Crews;
 use crate::types::job::{Ending, Job};
 use crate::{Epoch, Machine, NodeId, ShardId, Time};
@@ -77,7 +76,6 @@ pub struct Heartbeat {
     pub leased: bool,
     /// The share of its heartbeats that other voters have lately left unanswered, in percent.
     pub losses: u8,
-    pub pace: Pace,
     /// Machines from which the sender has had bulk packets since its last heartbeat, or else its own, while a
     /// [flood](super::flood) lasts.
     pub bulk_from: Vec<Machine>,

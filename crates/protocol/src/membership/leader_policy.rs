@@ -6,7 +6,6 @@
 use super::configuration::{Configuration, ViewChange};
 use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, Report};
 use super::failure_detector::FailureDetector;
-use super::pace::{Pace, find_slow};
 use super::raft_group::{Learner, Proposal};
 use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot};
@@ -16,8 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 const FRESH_TICKS: u32 = 3;
 /// Ticks for which complaints and join requests are gathered, so that those with one cause start only one epoch.
 const GATHER_TICKS: u32 = 2 * HEARTBEAT_TICKS;
-/// After homes have moved for their speed, none does for so many times the span over which that is judged. Each move holds the job up twice.
-const RESTING_SPANS: u32 = 10;
 /// A machine that misses fewer of the voters' answers is not blamed for that.
 const LOSSY_PERCENT: u8 = 25;
 
@@ -41,26 +38,12 @@ pub struct LeaderPolicy {
     cut_ticks: u32,
     /// The tick since which silent machines have been spared for their last copies.
     spared_since: Option<u32>,
-    paces: BTreeMap<NodeId, Pace>,
-    /// The tick at which those are next looked at.
-    judges_at: u32,
 }
 
 impl LeaderPolicy {
     pub fn new(me: NodeId, timing: Timing) -> Self {
-        let (reports, applicants, filled, paces) = Default::default();
-        Self {
-            me,
-            timing,
-            ticks: 0,
-            reports,
-            applicants,
-            filled,
-            cut_ticks: 0,
-            spared_since: None,
-            paces,
-            judges_at: 0,
-        }
+        let (reports, applicants, filled) = Default::default();
+        Self { me, timing, ticks: 0, reports, applicants, filled, cut_ticks: 0, spared_since: None }
     }
 
     pub fn handle_tick(&mut self) {
@@ -76,7 +59,6 @@ impl LeaderPolicy {
     }
 
     pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
-        self.paces.insert(heartbeat.from, heartbeat.pace);
         self.filled.extend(heartbeat.filled.iter().map(|&shard| (heartbeat.epoch, shard, heartbeat.from)));
     }
 
@@ -105,7 +87,6 @@ impl LeaderPolicy {
         self.revoke_cut(configuration, detector)
             .or_else(settle)
             .or_else(|| self.admit(configuration))
-            .or_else(|| self.relieve_slow(configuration, detector))
             .map(Proposal::ViewChange)
     }
 
@@ -255,25 +236,6 @@ impl LeaderPolicy {
         let take = |(slot, applicant): (Slot, Applicant)| (slot, applicant.boot);
         gathered
             .then(|| ViewChange::Admit(std::mem::take(&mut self.applicants).into_iter().map(take).collect()))
-    }
-
-    fn relieve_slow(
-        &mut self,
-        configuration: &Configuration,
-        detector: &FailureDetector,
-    ) -> Option<ViewChange> {
-        let job = configuration.job();
-        if self.ticks < self.judges_at || job.machines < job.limits.machines_to_balance || !detector.is_calm()
-        {
-            return None;
-        }
-        self.paces.retain(|&node, _| configuration.is_in(node));
-        let mut slow = find_slow(&self.paces, configuration);
-        slow.truncate(CONTROL_MESSAGE_ENTRIES);
-        let (is_due, span) =
-            (configuration.can_relieve(&slow), job.limits.paced_heartbeats * HEARTBEAT_TICKS);
-        self.judges_at = self.ticks + if is_due { RESTING_SPANS * span } else { span };
-        is_due.then_some(ViewChange::Relieve(slow))
     }
 
     /// The nodes that a majority of this generation's voters name in one list of their reports.

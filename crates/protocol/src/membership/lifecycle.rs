@@ -130,11 +130,6 @@ impl Membership {
         }
     }
 
-    /// This node has been given so many tokens in all, in a job whose homes follow the machines' speeds.
-    pub fn note_tokens(&mut self, tokens: u64) {
-        self.step.tokens = tokens;
-    }
-
     /// This node's copy of `shard` became whole in `epoch`.
     pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
         self.step.filled.insert((epoch, shard));

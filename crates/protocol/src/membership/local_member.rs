@@ -10,7 +10,6 @@ use super::flood::Flood;
 use super::joiner::mismatch;
 use super::leader_policy::LeaderPolicy;
 use super::lease::Lease;
-use super::pace::PaceMeter;
 use super::raft_group::RaftGroup;
 use super::step::Step;
 use super::timing::LATE_TICKS;
@@ -35,7 +34,6 @@ pub struct LocalMember {
     /// Those of them since bulk last came. While it comes, the voters' answers may only be queued behind it.
     ticks_stranded: u32,
     flood: Flood,
-    meter: PaceMeter,
     #[getset(get_copy = "pub")]
     leader: Option<NodeId>,
     /// The view changes that it has acted on.
@@ -61,7 +59,6 @@ impl LocalMember {
             ticks_unleased: 0,
             ticks_stranded: 0,
             flood: Flood::default(),
-            meter: PaceMeter::default(),
             leader: None,
             followed: configuration.view_changes().len(),
             out_of_reach: Vec::new(),
@@ -137,7 +134,6 @@ impl LocalMember {
         } else if self.flood.lasts(step.now) {
             step.bulk_from.insert(step.configuration.job().machine_of(step.slot));
         }
-        self.meter.handle_heartbeat(step.tokens, step.now, step.configuration.job().limits.paced_heartbeats);
         for (voter, deaf) in self.lease.voters() {
             self.heartbeat_to(voter, deaf, step);
         }
@@ -166,7 +162,6 @@ impl LocalMember {
             known: step.configuration.view_changes().len(),
             deaf,
             losses: self.lease.losses(),
-            pace: self.meter.pace(),
             leased: self.lease.holds(step.now),
             bulk_from: step.bulk_from.iter().copied().take(CONTROL_MESSAGE_ENTRIES).collect(),
             out_of_reach: self.out_of_reach.clone(),
@@ -243,7 +238,6 @@ impl LocalMember {
         let job = step.configuration.job();
         if job.machine_of_node(grant.from) != job.machine_of(step.slot) {
             self.flood.handle_answer(grant.sent, step.now);
-            self.meter.handle_answer(grant.sent, step.now, job.limits.paced_heartbeats);
         }
         if self.lease.handle_grant(grant) > LATE_TICKS {
             // That voter believes that this node cannot hear it, and may be about to report it as failed.

@@ -17,7 +17,6 @@ mod leader_policy;
 mod lease;
 mod lifecycle;
 mod local_member;
-mod pace;
 mod placement;
 mod raft_group;
 mod step;

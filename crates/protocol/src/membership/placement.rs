@@ -128,37 +128,6 @@ impl Placement {
         }
     }
 
-    /// Starts new primaries in place of the `slow` among `members`, and tells how many. Each already shares a shard with the backup that
-    /// it gets, so no more pairs of deaths are fatal than before. None comes to lead twice its share.
-    pub fn move_homes_from(&mut self, slow: &[NodeId], members: &[NodeId]) -> usize {
-        let mut partners = BTreeMap::<_, BTreeSet<_>>::new();
-        for chain in &self.chains {
-            if let [one, other] = chain.copies[..] {
-                partners.entry(one.node).or_default().insert(other.node);
-                partners.entry(other.node).or_default().insert(one.node);
-            }
-        }
-        planted::bug!(ReliefMakesNewPairs => partners.values_mut().for_each(|it| it.extend(members)));
-        let (mut loads, before) = (self.loads(members, |position| position == 0), self.leaving.len());
-        let most = 2 * self.chains.len() / members.len();
-        for shard in 0..self.chains.len() {
-            let [primary, backup] = self.chains[shard].copies[..] else { continue };
-            let clashes = |node| self.clashes(shard, node, Some(primary.node));
-            let suits = |&&node: &&NodeId| {
-                !slow.contains(&node)
-                    && loads[&node] + 1 < most
-                    && self.fits(shard, node)
-                    && clashes(node) <= clashes(primary.node)
-            };
-            let heirs = partners[&backup.node].iter().filter(|_| slow.contains(&primary.node));
-            let Some(&heir) = heirs.filter(suits).min_by_key(|node| loads[node]) else { continue };
-            self.chains[shard].copies.insert(1, Copy { node: heir, filled: false });
-            self.leaving.insert(shard, primary.node);
-            *loads.entry(heir).or_default() += 1;
-        }
-        self.leaving.len() - before
-    }
-
     /// Drops the copies that joiners have replaced. All copies must be filled.
     pub fn settle(&mut self) {
         assert!(self.is_all_filled(), "a copy is given up only for a filled one");

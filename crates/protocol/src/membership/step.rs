@@ -17,24 +17,13 @@ pub struct Step {
     /// For the next heartbeats: the copies that have become whole, and the machines that have sent bulk.
     pub filled: BTreeSet<(Epoch, ShardId)>,
     pub bulk_from: BTreeSet<Machine>,
-    /// The tokens that this node has been given, if its shards may move for their sake.
-    pub tokens: u64,
 }
 
 impl Step {
     pub fn new(slot: Slot, job: &Job, now: Time) -> Self {
         let timing = Timing::new(job.failure_timeout);
         let (outbox, filled, bulk_from) = Default::default();
-        Self {
-            slot,
-            timing,
-            configuration: Configuration::new(job),
-            outbox,
-            now,
-            filled,
-            bulk_from,
-            tokens: 0,
-        }
+        Self { slot, timing, configuration: Configuration::new(job), outbox, now, filled, bulk_from }
     }
 
     pub fn send(&mut self, to: NodeId, message: ControlMessage) {

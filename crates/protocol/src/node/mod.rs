@@ -173,9 +173,6 @@ Err(refusal) => debug!(from = from.0, "refusing a packet: {refusal}"),
         self.now = now;
         if let Some(service) = &mut self.service {
             service.handle_timeout(now);
-            if service.engine.has_witnesses() {
-                self.membership.note_tokens(service.engine.counters().tokens);
-            }
         }
         self.membership.handle_timeout(self.service.as_ref().map(|service| &service.links), now);
         self.follow_membership();

@@ -161,10 +161,6 @@ limits! {
     nodes_per_tick: usize = 32, 2;
     /// But with so many saves to tell of, it waits for one tick only. Until it comes, each grant must merge them.
     untold_saves: u32 = 16, 3;
-    /// In a job of so many machines, shards move away from those that are slow.
-    machines_to_balance: u16 = 12, 12;
-    /// A node's speed is judged over about so many heartbeats.
-    paced_heartbeats: u32 = 32, 4;
     /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
     fill_bytes: usize = 512 << 10, 64;
 

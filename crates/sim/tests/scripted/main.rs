@@ -37,7 +37,6 @@ mod restarts;
 mod roll_calls;
 mod seats;
 mod sharing;
-mod slow_homes;
 mod spawns;
 mod spills;
 mod story;

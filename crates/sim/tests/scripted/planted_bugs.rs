@@ -40,7 +40,6 @@ use crate::restarts::*;
 use crate::roll_calls::*;
 use crate::seats::*;
 use crate::sharing::*;
-use crate::slow_homes::*;
 use crate::spills::*;
 use crate::tallies::*;
 use crate::tenure::*;
@@ -132,7 +131,6 @@ catches! {
     gap_at_home: HomeWitnessesOverAGap by no_witness_answers_without_the_release_that_came_with_the_token saying "wrong byte",
     far_home: AnyHomeIsAWitness by and_both_its_node_and_a_home_that_is_no_partner saying "wrong byte",
     second_witness: WitnessesTakenForOne by a_new_witness_gets_what_the_last_has_not_answered_for saying "wrong byte",
-    careless_relief: ReliefMakesNewPairs by a_slow_machine_stops_being_a_home saying "newly fatal",
     slow_deposit: DepositNotHurried by a_deposit_waits_for_no_company_once_a_worker_waits_for_it saying "inner section took",
     silent_witness: WitnessKeepsSilent by a_witnessed_release_outlives_either_machine,
     forgotten_block: ForgottenBlockAwaited by a_section_fetches_again_the_pages_that_were_spilled_before_it_used_them,

@@ -237,11 +237,6 @@ impl Engine {
         self.cx.events.pop_front()
     }
 
-    /// Whether no unlock waits for a backup, so that only a lock's home need be fast.
-    pub(super) fn has_witnesses(&self) -> bool {
-        self.cx.has_witnesses()
-    }
-
     pub(super) fn poll_fill(&mut self) -> Option<(ShardId, Epoch)> {
         self.cx.fills.pop()
     }
