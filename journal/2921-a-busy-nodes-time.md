@@ -33,5 +33,5 @@ Thousands a second, in three runs of 1.2 s on one virtual machine of 32 EPYC cor
 
 ## The test
 
-`faults/busy.rs` runs a threads program with a hidden `--busy-nodes`, which switches all of this on and off every few spans, through a pause and a death. Its first run stopped every thread:
-rustix's `sched_getcpu`, which the new rule for corners called, touched shared memory from within the runtime. libc's does not. A spinner that steps aside made the same call, and now makes libc's too.
+`faults/busy.rs` runs a threads program with a hidden `--busy-nodes`, which switches all of this on and off every few spans, through a pause and a death. It found no bug.
+Its first run did stop every thread, for touching shared memory from within the runtime, and that was wrongly blamed on rustix's `sched_getcpu`. With that call put back it passes. That build had a switch for the trials above, which read the environment as a worker entered its corner.

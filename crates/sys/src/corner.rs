@@ -2,7 +2,7 @@
 //!
 //! It has all its cores back before its program goes on. So no program counts fewer, and no thread or child inherits them.
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use std::cell::Cell;
 
 thread_local! {
@@ -13,12 +13,6 @@ thread_local! {
 /// Whether libgomp would bind a process to one core as it is loaded. A worker then takes its node's cores again, so that must have all.
 pub fn is_binding_asked_for() -> bool {
     ["OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY"].iter().any(|name| std::env::var_os(name).is_some())
-}
-
-/// The core that this thread is on. rustix would first look up the vDSO by `dlsym`, which in a threads program touches shared memory.
-pub(crate) fn current_core() -> usize {
-    // SAFETY: it takes no argument.
-    unsafe { libc::sched_getcpu() as usize }
 }
 
 /// A run of cores, by their numbers.
@@ -45,7 +39,7 @@ impl Corner {
     /// Has the calling thread keep to those of its cores that lie here, if any does, until it [leaves](leave). One that is here already
     /// is left free, which spares four system calls: the scheduler seldom moves it to a core on which a node spins.
     pub fn enter(self) {
-        if self != Self::NONE && !(self.first.into()..self.end.into()).contains(&current_core()) {
+        if self != Self::NONE && !(self.first.into()..self.end.into()).contains(&sched_getcpu()) {
             self.keep_to();
         }
     }

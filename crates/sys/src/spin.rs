@@ -9,7 +9,7 @@
 //! *steps aside*, to any other. That binds nobody, and so needs no agreement with other jobs.
 
 use rustc_hash::FxBuildHasher;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity, sched_yield};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity, sched_yield};
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
@@ -133,7 +133,7 @@ impl Spinner {
 /// is only slower.
 fn step_aside() {
     let Ok(allowed) = sched_getaffinity(None) else { return };
-    let (here, lot) = (crate::corner::current_core(), FxBuildHasher.hash_one(Instant::now()) as usize);
+    let (here, lot) = (sched_getcpu(), FxBuildHasher.hash_one(Instant::now()) as usize);
     let others = || (0..CpuSet::MAX_CPU).filter(|&core| core != here && allowed.is_set(core));
     if let Some(core) = others().nth(lot % others().count().max(1)) {
         let mut there = CpuSet::new();
