@@ -6,6 +6,7 @@ use lockclock_tests::{
 use serde_json::Value;
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
 
 const RESTART: &str = "--on-failure restart --failure-timeout 2s";
 /// Far enough apart that none is taken.
@@ -1708,18 +1709,29 @@ fn an_openmp_team_goes_back_into_a_loop_with_a_floating_update() {
 
 #[test]
 fn a_team_goes_back_with_the_updates_that_it_had_posted() {
-    goes_back_with_posted_updates("posted_stories", "image_until_told");
+    goes_back_with_posted_updates(Sandbox::compile_marked, "posted_stories", "image_until_told");
 }
 
 #[test]
 fn a_team_goes_back_with_the_images_that_it_had_added_under_critical() {
-    goes_back_with_posted_updates("posted_readers", "images_until_told");
+    goes_back_with_posted_updates(Sandbox::compile_marked, "posted_readers", "images_until_told");
+}
+
+#[test]
+fn so_does_one_that_clang_has_built() {
+    if installed(&["clang"]) {
+        goes_back_with_posted_updates(Sandbox::compile_by_clang, "posted_readers", "images_until_told");
+    }
 }
 
 #[track_caller]
-fn goes_back_with_posted_updates(program: &str, story: &str) {
+fn goes_back_with_posted_updates(
+    compile: fn(&Sandbox, &str, &[&str]) -> PathBuf,
+    program: &str,
+    story: &str,
+) {
     let sandbox = Sandbox::new();
-    sandbox.compile_marked(&format!("tests/programs/openmp/{program}.c"), &["-fopenmp"]);
+    compile(&sandbox, &format!("tests/programs/openmp/{program}.c"), &["-fopenmp"]);
     let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
     let mut command = sandbox.lockclock(&format!("run {options} -- ./{program} {story}"));
     let job = Running::start(command.env("OMP_NUM_THREADS", "4").env("OMP_STACKSIZE", "16M"));
