@@ -77,7 +77,7 @@ fn choose_search(handle: usize, name: usize, caller: usize, ours: *const (), lib
             // SAFETY: the caller's name is good.
             let name = unsafe { CStr::from_ptr(name as _) };
             if bypasses::would_pass_us_by(name, is_next, std::ptr::eq(libcs, &DLVSYM), caller)
-                || mkl::setter(name).is_some()
+                || mkl::by_name(name).is_some()
             {
                 return (interposer as *const ()).addr();
             }
@@ -90,7 +90,7 @@ fn choose_search(handle: usize, name: usize, caller: usize, ours: *const (), lib
 unsafe extern "C" fn interposer(_: usize, name: *const c_char) -> usize {
     // SAFETY: the caller's name is good.
     let name = unsafe { CStr::from_ptr(name) };
-    bypasses::interposer(name).or_else(|| mkl::setter(name)).unwrap_or(0)
+    bypasses::interposer(name).or_else(|| mkl::by_name(name)).unwrap_or(0)
 }
 
 /// One thread loads at a time, constructors included, and the next is shown all that it wrote.
@@ -218,7 +218,7 @@ unsafe fn or_interposer(found: usize, name: *const c_char) -> usize {
     // MKL's first definition of a name looks for the others itself.
     let ours = || {
         bypasses::interposer(name)
-            .or_else(|| mkl::setter(name).filter(|_| mkl::original(name) == Some(found)))
+            .or_else(|| mkl::by_name(name).filter(|_| mkl::original(name) == Some(found)))
     };
     if found == 0 || is_programs(found) { found } else { ours().unwrap_or(found) }
 }

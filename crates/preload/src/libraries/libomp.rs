@@ -27,14 +27,18 @@ fn stand_in(name: &CStr) -> Option<usize> {
     extern "C" fn answer<const ANSWER: c_int>() -> c_int {
         ANSWER
     }
+    extern "C" fn highest_priority() -> c_int {
+        std::env::var("OMP_MAX_TASK_PRIORITY").ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)
+    }
     extern "C" fn tick() -> f64 {
         1e-6
     }
     let function = match name.to_str().ok()?.trim_end_matches('_').strip_prefix("omp_")? {
         "get_proc_bind" | "get_num_places" | "get_place_num_procs" | "get_place_proc_ids" => answer::<0>,
-        "get_partition_num_places" | "get_partition_place_nums" | "get_max_task_priority" => answer::<0>,
+        "get_partition_num_places" | "get_partition_place_nums" => answer::<0>,
         "get_num_devices" | "get_device_num" | "get_initial_device" | "get_default_device" => answer::<0>,
         "set_default_device" | "display_env" => answer::<0>,
+        "get_max_task_priority" => highest_priority,
         "get_wtick" => return Some((tick as *const ()).addr()),
         "is_initial_device" => answer::<1>,
         "get_place_num" => answer::<-1>,

@@ -11,10 +11,12 @@ use super::first_calls;
 use crate::atomics;
 use crate::base::commons::{Place, Record};
 use crate::base::image::{self, Definition, Object};
+use crate::base::interposers::route;
 use crate::base::stop;
 use crate::services::settings;
 use libc::{c_char, c_int};
 use lockclock::runtime;
+use std::arch::naked_asm;
 use std::ffi::CStr;
 
 /// What MKL finds in the environment. It may start no threads, nor keep a pool of blocks, one of which another thread might free.
@@ -66,8 +68,24 @@ pub fn bind_caller(file: &Object) {
     }
 }
 
+/// What `dlsym` gives in the place of MKL's function of this name. Any thread may be handed that, which a stub does not allow.
+pub fn by_name(name: &CStr) -> Option<usize> {
+    const NAMES: [&CStr; 4] =
+        [c"DftiComputeForward", c"DftiComputeBackward", c"DftiCopyDescriptor", c"DftiFreeDescriptor"];
+    extern "C" fn choose<const INDEX: usize>() -> usize {
+        first_calls::stub(NAMES[INDEX], prepare_for_plans)
+    }
+    #[unsafe(naked)]
+    extern "C" fn entry<const INDEX: usize>() {
+        naked_asm!("lea r11, [rip + {}]", "jmp {}", sym choose::<INDEX>, sym route)
+    }
+    let entries: [extern "C" fn(); 4] = [entry::<0>, entry::<1>, entry::<2>, entry::<3>];
+    let for_plans = || Some(entries[NAMES.iter().position(|&it| it == name)?] as usize);
+    setter(name).or_else(|| for_plans().filter(|_| original(name).is_some()))
+}
+
 /// What stands in for MKL's function of this name, if that changes a setting. The names in one case are Fortran's, which passes references.
-pub fn setter(name: &CStr) -> Option<usize> {
+fn setter(name: &CStr) -> Option<usize> {
     extern "C" fn set_interface_for_fortran(layer: &c_int) -> c_int {
         set_interface(*layer)
     }
@@ -116,6 +134,9 @@ fn uses_plan(name: &CStr) -> bool {
 fn prepare_for_plans(name: &CStr) -> usize {
     const DOUBLE: usize = 36;
     const COMPLEX: usize = 32;
+    if original(name).is_none() {
+        super::load_all();
+    }
     let mut plan = 0usize;
     for step in [c"DftiCreateDescriptor", c"DftiCommitDescriptor", c"DftiFreeDescriptor"] {
         call_original(step, [(&raw mut plan).expose_provenance(), DOUBLE, COMPLEX, 1, 1024]);

@@ -10,7 +10,6 @@ use crate::base::context::Solo;
 use crate::heap;
 use libc::{c_char, c_int};
 use rustix::thread::{CpuSet, sched_getaffinity};
-use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::os::unix::ffi::OsStringExt;
 
@@ -24,8 +23,8 @@ unsafe extern "C" {
 /// The format that the program has last set, in the shared heap.
 // SAFETY: null means that it has set none.
 static FORMAT: Record<Text> = unsafe { Record::at(Place::AffinityFormat) };
-/// The size of the team that this thread has last displayed, and its number there, for each level of nesting.
-static DISPLAYED: Solo<BTreeMap<c_int, [c_int; 2]>> = Solo::new();
+/// The level and the size of the team that this thread has last displayed, and its number there.
+static DISPLAYED: Solo<[c_int; 3]> = Solo::new();
 
 fn format() -> Vec<u8> {
     let usual = || match is_llvms() {
@@ -127,8 +126,8 @@ fn display(format: &[u8]) {
 
 /// For a thread that begins a region under `OMP_DISPLAY_AFFINITY`.
 pub fn display_if_changed() {
-    let (level, place) = (omp_get_level(), [omp_get_num_threads(), omp_get_thread_num()]);
-    if DISPLAYED.with(|displayed| displayed.insert(level, place)) != Some(place) {
+    let place = [omp_get_level(), omp_get_num_threads(), omp_get_thread_num()];
+    if DISPLAYED.with(|displayed| std::mem::replace(displayed, place)) != place {
         display(&[]);
     }
 }
