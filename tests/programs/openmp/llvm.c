@@ -146,6 +146,27 @@ static void copies(void) {
     report("copies", results, MOST_THREADS);
 }
 
+static int sum_below(int count) {
+    int sum = 0;
+#pragma omp parallel for reduction(+ : sum)
+    for (int i = 0; i < count; i++) sum += i;
+    return sum;
+}
+
+/* A thread that has reduced on its own stack cannot show that to the others, so it must not be the one that they copy from. */
+static void later_copy(void) {
+#pragma omp parallel num_threads(3)
+    {
+        int chosen = sum_below(4);
+#pragma omp single nowait
+        results[9]++;
+#pragma omp single copyprivate(chosen)
+        chosen++;
+        results[omp_get_thread_num()] = chosen;
+    }
+    report("later copy", results, MOST_THREADS);
+}
+
 /* A flush follows each of these accesses, which must not be taken for the polling of a plain flag. */
 static void handing_over(void) {
     static int is_ready, message;
@@ -169,6 +190,7 @@ int main(int count, char **words) {
     if (count > 1) return kmp_get_affinity_max_proc();
 #endif
     copies();
+    later_copy();
     arguments();
     alone();
     places();

@@ -123,14 +123,10 @@ impl Team {
 
     /// A barrier that brings every member what the leader has composed.
     pub fn broadcast<T: Copy>(self, compose: impl FnOnce() -> T) -> T {
-        self.relay(self.is_leader().then(compose))
-    }
-
-    /// The same for what any one member has `composed`.
-    pub fn relay<T: Copy>(self, composed: Option<T>) -> T {
         const { assert!(size_of::<T>() <= size_of::<Mailbox>() && align_of::<T>() <= align_of::<Mailbox>()) };
+        let composed = self.is_leader().then(compose);
         if self.is_alone() {
-            return composed.expect("nobody else sends");
+            return composed.expect("it is the leader");
         }
         let letter = self.next_mailbox().cast::<T>();
         // SAFETY: the mailbox is this barrier's, a `T` fits, and every member expects one.

@@ -127,9 +127,13 @@ extern "C" fn start_scope(reductions: Reductions) {
 
 /// The leader runs a `single`, so nobody has to ask, and what it writes there stays on one machine. But one with `nowait` may wait for a
 /// later one. So those between two barriers go round the team.
-pub extern "C" fn start_single() -> bool {
+pub fn runner_of_single() -> u32 {
     let team = team();
-    team.is_alone() || team.history(History::next_single) % u64::from(team.size) == u64::from(team.number)
+    if team.is_alone() { 0 } else { (team.history(History::next_single) % u64::from(team.size)) as u32 }
+}
+
+extern "C" fn start_single() -> bool {
+    runner_of_single() == team().number
 }
 
 /// Gives the leader null, and the others what it passes to [`end_copying_single`].

@@ -2,11 +2,12 @@
 
 use super::{Source, Thread};
 use crate::atomics::posted;
-use crate::openmp::exports::{exports, nothing};
-use crate::openmp::worksharing::{barrier, start_single};
-use crate::openmp::{locks, team, with_task};
-use crate::services::thread_locals;
+use crate::base::image;
+use crate::openmp::exports::{call_site, exports, nothing};
+use crate::openmp::worksharing::{barrier, runner_of_single};
+use crate::openmp::{locks, team};
 use libc::c_void;
+use lockclock::runtime;
 use std::arch::naked_asm;
 
 /// Has the thread merge its own copies, with plain stores.
@@ -47,26 +48,30 @@ extern "C" fn is_chosen(_: Source, _: Thread, filter: u32) -> i32 {
     (team().number == filter).into()
 }
 
+/// The call does not say whether `copyprivate` follows, and only the leader's variables are sure to be in the others' reach. So it runs
+/// every `single` of a file that has that clause.
 extern "C" fn begin_single() -> i32 {
-    start_single().into()
+    let may_copy = || {
+        runtime::privately(|| {
+            image::around(call_site()).is_none_or(|file| file.imports(c"__kmpc_copyprivate"))
+        })
+    };
+    let runner = Some(runner_of_single()).filter(|&runner| runner != 0 && !may_copy());
+    (runner.unwrap_or(0) == team().number).into()
 }
 
-/// The `variables` of the thread that has run a `single` must last until all have copied them. They may be thread-local.
-unsafe extern "C" fn copy_to_all(
+/// The leader has run the `single`. Its `variables` must last until all have copied them.
+unsafe extern "C" fn copy_leaders(
     _: Source,
     _: Thread,
     _bytes: usize,
     variables: *mut c_void,
     copy: unsafe extern "C" fn(*mut c_void, *mut c_void),
-    has_run: i32,
 ) {
-    let (source, its_locals) = team().relay((has_run != 0).then(|| (variables, thread_locals::own())));
-    if has_run == 0 {
-        let lend = |locals| with_task(|task| std::mem::replace(&mut task.lineage.thread_locals, locals));
-        let leaders = lend(its_locals);
+    let leaders = team().broadcast(|| variables);
+    if !team().is_leader() {
         // SAFETY: the compiler has made that function for two such lists.
-        unsafe { copy(variables, source) };
-        lend(leaders);
+        unsafe { copy(variables, leaders) };
     }
     barrier();
 }
@@ -87,7 +92,7 @@ exports! {
     begin_single: __kmpc_single;
     is_leader: __kmpc_master;
     is_chosen: __kmpc_masked;
-    copy_to_all: __kmpc_copyprivate;
+    copy_leaders: __kmpc_copyprivate;
     flush: __kmpc_flush;
     nothing: __kmpc_end_single, __kmpc_end_master, __kmpc_end_masked, __kmpc_scope, __kmpc_end_scope, __kmpc_cancel,
         __kmpc_cancellationpoint;
