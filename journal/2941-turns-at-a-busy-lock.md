@@ -65,3 +65,5 @@ One build with a switch for each, in turn, three runs of 2.5 s. This machine was
 
 Having the node look at its lines in a tight loop, and ahead of its packets, gained nothing. None of this touches what is saved or when, and nothing grows with the line.
 A node with fewer than four cores, or on a crowded machine, gets only the last two. Nothing was measured on real machines.
+
+So the aim of 27,400 was not reached in these runs, and a build with link-time optimisation has not been timed. Where unlocks run ahead, a holder still sleeps for its unlock's answer, and its node must wake it. Keeping it awake is the next thing to try.
