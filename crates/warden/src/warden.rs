@@ -448,6 +448,9 @@ fn beat(warden: &Warden) {
                 Step::GiveUp => {
                     let reason = match outage.mismatch.take().filter(|_| number.is_none()) {
                         Some(why) => format!("giving up: {why}"),
+                        None if missing().is_empty() => {
+                            "giving up, since too many machines do not answer".into()
+                        }
                         None => format!("giving up, since too many machines do not answer: {}", missing()),
                     };
                     agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
