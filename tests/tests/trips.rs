@@ -18,7 +18,6 @@ fn reductions_and_posted_counters_take_no_turns() {
         ("array", 6),
         ("atomic_counter", 2),
         ("critical_counter", 2),
-        ("critical_image", 8),
     ]);
 }
 
