@@ -62,13 +62,6 @@ pub struct Plan {
     pub earlier: Earlier,
 }
 
-impl Plan {
-    /// Whether all its machines are this one.
-    pub(crate) fn is_posed(&self) -> bool {
-        self.addresses.iter().all(|it| it.ip().is_loopback())
-    }
-}
-
 /// Where a job keeps what it saves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Data {

@@ -39,10 +39,8 @@ impl CoreShare {
     /// A worker and its node wake each other twice in every section. Left to the scheduler, each wake-up goes
     /// to whichever core is idle, which costs an interrupt and a cold cache.
     pub fn take(slot: Slot, plan: &Plan) -> Self {
-        // Under `restart` each posed machine has a launcher too.
-        let is_apart = plan.apart && !plan.is_posed();
-        let nodes = usize::from(if is_apart { plan.job.nodes_per_host } else { plan.job.slots() });
-        let is_here = |node| !is_apart || plan.job.machine_of_node(node) == plan.job.machine_of(slot);
+        let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
+        let is_here = |node| !plan.apart || plan.job.machine_of_node(node) == plan.job.machine_of(slot);
         let here = plan.job.first_workers().filter(|&(_, node)| is_here(node)).count();
         let usable = std::thread::available_parallelism().map_or(1, usize::from);
         let allowed = sched_getaffinity(None).unwrap_or_default();

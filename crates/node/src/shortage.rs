@@ -82,7 +82,8 @@ impl Gauge {
     pub fn of_node(plan: &Plan, image: &Path) -> Self {
         let Plan { keep_free, checkpoint_copies, is_best_effort, .. } = *plan;
         let copies = if plan.job.runs_ahead() { 1 } else { plan.job.copies };
-        let sharing = if plan.is_posed() { plan.job.slots() } else { plan.job.nodes_per_host };
+        let is_posed = plan.addresses.iter().all(|it| it.ip().is_loopback());
+        let sharing = if is_posed { plan.job.slots() } else { plan.job.nodes_per_host };
         let goes_on = plan.job.on_failure() == OnFailure::Continue || checkpoint_copies > 0;
         Self {
             keep_free,
