@@ -22,7 +22,7 @@ were longer than all its stacking, at 0.65. `--profile` on twelve emulated machi
 | | Before | After |
 |---|---|---|
 | Breaches for each shot, on real machines | 730 | 0.6 |
-| Pages that a scan of 227,000 bound ones fetches twice | nearly all | a few thousand |
+| Pages fetched by a job that binds 227,000 and then scans them | 2,167,000 | 1,949,000 |
 
 Releases are still loose, but that costs one write-back for each patch and shot.
 

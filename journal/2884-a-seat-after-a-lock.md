@@ -15,4 +15,4 @@ The member has its node take in its posted releases, and sits. What the round wo
 
 To skip the round at the registry instead would have kept two round trips, and workers there take their locks for written back.
 
-`survey` with 16 shots on four nodes now has 32 arrivals at the registry, all at its start, where each shot had 8 more. 6,000 seeds of `--teams` passed, and 5,800 of six other kinds.
+`survey` with 16 shots on four nodes now has 32 arrivals at the registry, all at its start, where each shot had 8 more. On 64 machines those waits fell from 2,392 s to 841, but on another rental, so the job's gain is not known. 6,000 seeds of `--teams` passed, and 5,800 of six other kinds.
