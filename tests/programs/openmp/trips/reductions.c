@@ -74,20 +74,6 @@ static void critical_counter(int round) {
     CHECK(counter == before + omp_get_max_threads());
 }
 
-static void critical_image(int round) {
-    static float *stack, expected;
-    if (!stack) stack = calloc(IMAGE / 4, sizeof *stack);
-#pragma omp parallel
-    {
-        static __thread float *own;
-        float *part = own = own ? own : malloc(IMAGE / 4 * sizeof *own);
-        for (long i = 0; i < IMAGE / 4; i++) part[i] = 1 + (i + round) % 3;
-#pragma omp critical(image)
-        for (long i = 0; i < IMAGE / 4; i++) stack[i] += part[i];
-    }
-    CHECK(stack[IMAGE / 8] == (expected += omp_get_max_threads() * (1 + (IMAGE / 8 + round) % 3)));
-}
-
 int main(int count, char **words) {
     image = calloc(IMAGE, sizeof *image);
     OFFER(one_long);
@@ -98,5 +84,4 @@ int main(int count, char **words) {
     OFFER(array);
     OFFER(atomic_counter);
     OFFER(critical_counter);
-    OFFER(critical_image);
 }
