@@ -23,6 +23,8 @@ const FIRST_SLOT: Slot = Slot(0);
 const LONGEST_JOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// In a large job that is forming, the time between requests to other nodes than the first.
 const OTHERS_GAP: Duration = Duration::from_secs(1);
+/// But it makes so many in a failure timeout. If slot 0 dies as it forms the job, it must learn of that before it is dropped as silent.
+const ASKS_PER_TIMEOUT: u32 = 5;
 /// A promise counts only while it is repeated, so that the job is not formed with a process that died long ago.
 const PROMISE_LIFE: Duration = Duration::from_secs(5);
 /// How long slot 0 stays to tell the others that the job cannot be formed.
@@ -86,8 +88,8 @@ impl Joiner {
         self.join_request_at = now + step.timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL);
         // Each other node that it asks costs a handshake, and a large job takes a while to form.
         let is_large = usize::from(job.slots()) > job.limits.acquainted_nodes;
-        if is_large && self.promise.is_some() && self.running.is_none() && now < self.asked_other + OTHERS_GAP
-        {
+        let gap = OTHERS_GAP.min(step.timing.promise / ASKS_PER_TIMEOUT);
+        if is_large && self.promise.is_some() && self.running.is_none() && now < self.asked_other + gap {
             self.request_to_join(FIRST_SLOT, step);
             return None;
         }
@@ -263,6 +265,21 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
 mod tests {
     use super::*;
     use crate::testing::job;
+
+    #[test]
+    fn in_a_large_job_it_asks_several_others_within_a_failure_timeout() {
+        let job = job(64, 1, 2);
+        let mut step = Step::new(Slot(2), &job, Time(0));
+        let mut joiner = Joiner::new(7, &step);
+        let formation = Formation { boot: 1, workers_per_node: job.workers_per_node };
+        joiner.handle_message(FIRST_SLOT, ControlMessage::Call { boot: 7, formation }, &mut step);
+        while joiner.poll_timeout() < Time(0) + job.failure_timeout {
+            step.now = joiner.poll_timeout();
+            joiner.handle_timeout(&mut step);
+        }
+        let others = step.outbox.iter().filter(|(target, _)| *target != FIRST_SLOT).count();
+        assert!((3..=ASKS_PER_TIMEOUT as usize).contains(&others), "it has asked {others}");
+    }
 
     /// Slot 0 may die when it has told only some nodes that the job has formed, so a joiner must ask them all.
     #[test]
