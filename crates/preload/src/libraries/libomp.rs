@@ -30,6 +30,15 @@ fn stand_in(name: &CStr) -> Option<usize> {
     extern "C" fn highest_priority() -> c_int {
         std::env::var("OMP_MAX_TASK_PRIORITY").ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)
     }
+    extern "C" fn display_variables() -> c_int {
+        let all =
+            std::env::vars_os().map(|(name, value)| format!("  {}='{}'\n", name.display(), value.display()));
+        let set = String::from_iter(all.filter(|line| line.starts_with("  OMP_")));
+        eprint!(
+            "\nOPENMP DISPLAY ENVIRONMENT BEGIN\n  _OPENMP='201811'\n{set}OPENMP DISPLAY ENVIRONMENT END\n"
+        );
+        0
+    }
     extern "C" fn tick() -> f64 {
         1e-6
     }
@@ -37,7 +46,8 @@ fn stand_in(name: &CStr) -> Option<usize> {
         "get_proc_bind" | "get_num_places" | "get_place_num_procs" | "get_place_proc_ids" => answer::<0>,
         "get_partition_num_places" | "get_partition_place_nums" => answer::<0>,
         "get_num_devices" | "get_device_num" | "get_initial_device" | "get_default_device" => answer::<0>,
-        "set_default_device" | "display_env" => answer::<0>,
+        "set_default_device" => answer::<0>,
+        "display_env" => display_variables,
         "get_max_task_priority" => highest_priority,
         "get_wtick" => return Some((tick as *const ()).addr()),
         "is_initial_device" => answer::<1>,
