@@ -51,3 +51,5 @@ Counted for importing Devito, SciPy, h5py and segyio, and for the exit of the in
 | Each of C++'s destructors was taken from its list under a lock | 4,590 sections | two for each library |
 | Under `restart` the warden is told of each look for a file | 5,600 messages and 1,200 round trips | unchanged |
 | Faults on fresh memory | 3,100 | unchanged |
+
+That is not enough. On 32 quiet cores a job of six nodes that only imports those packages and shows a bar still takes 6.3 s in the quick profile, and 1.6 natively. The imports take 3.9 s, a checkpoint 0.5, and the job's own start and end 0.6.

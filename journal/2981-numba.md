@@ -27,6 +27,11 @@ A `prange`'s arguments have no counts, but each temporary array has. A contested
 
 What is left is our `malloc`, in an unoptimised build. To make no count atomic at all was rejected: a typed list or a class is shared by the threads, and a lost update would free it.
 
+## The migration
+
+`examples/numba/kirchhoff.py 192 10000` ran once on 32 quiet cores, as six nodes of four threads with `--link 100us,1200M`, in the quick profile. **No ratio was measured:** the native run was ended at 40 s, and the job at 50 s.
+By then the job had spent 12.6 s on imports and compiling, and 35.3 s in its regions, of which it lost 0.3. `benchmarks/python.sh` now has a smaller size.
+
 ## Other things
 
 - Every thread loaded LLVM, 179 MB, for two reasons. LLVM opens the program as a global library, and such a load needed its caller. And Numba's pool needs `libdl.so.2`, which had come with LLVM,
