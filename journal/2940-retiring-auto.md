@@ -36,3 +36,10 @@ Publishing mutexes: their list in the registry and at each node, the write-back 
 - [A hang](bugs/protocol-freed_block_was_still_held_back.md) under `continue`, in a program that had been tested only under `auto`.
 - Five planted bugs were no longer caught by their stories, since the gate or recovery writes the lock back anyway. Those stories run under `entry`, where the rules still matter.
 - A scene of the independent check told its driver by a file, within a section. Under `release` that saves the section so far, so the unlock rightly did not wait.
+
+## Long runs
+
+About 99,000 fresh seeds of all kinds but reductions ran, three in four under `release`, and 2,700 random programs, four in five. The programs all passed. Two seeds failed.
+
+- One was [the simulator's own fault](bugs/sim-racing_store_was_named.md).
+- **One is open:** `replay 1220039 --ledgers --limits shrunk` drops a sound machine. Its node has promised to join, but has not heard of the first view when the founder's machine goes deaf, 60 ms into the job. The others then miss it. No answer is wrong.
