@@ -31,6 +31,22 @@ Thousands a second, in three runs of 1.2 s on one virtual machine of 32 EPYC cor
 - **Receiving in the second thread gained nothing,** though it took every system call out of the loop. The datagram then crosses between two cores, and waits behind the sends. The commit "Have a busy node's second thread receive as well as send" has it, and the next removes it.
 - **Answering after each datagram lost 6%.** A turn costs more than the wait that it spares.
 
+## All together
+
+With [four hops](2920-four-hops.md), against `1db6b96b`, in turn on another such machine, in runs of 1.5 s.
+
+| | Thousands a second | Slowest 1% of unlocks, µs |
+|---|---|---|
+| Redis with a replica, 12 shards | 87, 90, 91 | |
+| `1db6b96b` | 119, 133, 131 | 783, 635, 599 |
+| now | 129, 141, 144 | 515, 485, 469 |
+| with a witness only where the home is one | 142, 136, 149 | 551, 519, 523 |
+| with a send thread that spins, and does not yield; not kept | 138, 141, 160 | 481, 543, 445 |
+| with workers that pause between yields; not kept | 131, 140, 160 | 531, 477, 429 |
+
+That is 8% more, which is no more than the range of the older build, and 1.6 times Redis. **The aim is missed.** The last three rows are within the drift.
+A section takes about 150 µs of work in all, so 32 cores that never waited would make 210,000. The loop's own 44 µs would have to be 35, and no one part of those is over 3.
+
 ## The test
 
 `faults/busy.rs` runs a threads program with a hidden `--busy-nodes`, which switches all of this on and off every few spans, through a pause and a death. It found no bug.
