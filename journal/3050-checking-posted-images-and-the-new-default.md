@@ -1,30 +1,31 @@
 # Checking posted images, four hops and the new default from outside
 
-A model that wrote none of the code checked the five promises on eleven builds, from `0b571893` to `373c1fd9`. Four of those were merges of work that had yet to land.
+A model that wrote none of the code checked the five promises on twelve builds, from `0b571893` to `6ab69fc1`. Four of those were merges of work that had yet to land.
 
 ## Recorded jobs
 
 The loads, faults and checker are those of [entry 2860](2860-checking-bindings-posted-updates-and-drains.md), on 3 to 9 machines. One lane had 6 to 9 under `continue`, so that a third machine was the witness.
-In all, 366 jobs had `continue`, 261 `restart`, 135 `--data`, 58 `--run-ahead` and 52 `stop`. 102 named `auto` and were judged as `release`, and 31 had `entry`.
+Before the last build, 366 jobs had `continue`, 261 `restart`, 135 `--data`, 58 `--run-ahead` and 52 `stop`. 102 named `auto` and were judged as `release`, and 31 had `entry`.
 
 | Build | Jobs | Faults | Sections | Dead workers | Unlocks in doubt | Restarts | Wrong |
 |---|---|---|---|---|---|---|---|
 | Earlier ones | 709 | 8,810 | 4,539,465 | 2,825 | 507 | 1,000 | 0 |
 | `7a869c06` | 108 | 1,296 | 717,575 | 522 | 87 | 125 | 0 |
 | `373c1fd9` | 55 | 696 | 1,143,714 | 222 | 47 | 86 | 0 |
+| `6ab69fc1` | 12 | 160 | 302,352 | 94 | 12 | 18 | 0 |
 
 Ten jobs stopped, each rightly: eight had lost all their ranks, and two half of the machines that drains had left.
 The checker called one of those two wrong. The driver had taken a drained machine's status of 0 for the job's, and two threads' records ended before the read in question.
 
 ## Programs that check themselves
 
-| Tried | Runs, with those on the last two builds | Faults | Found |
+| Tried | Runs, with those on `7a869c06` and `373c1fd9` | Faults | Found |
 |---|---|---|---|
 | Images under `critical` whose order matters; sections that divide by an invariant | 219, 21 | 42 | nothing, on the builds that had the fix below |
 | Generated reductions, atomics and `critical`s, by GCC, gfortran and clang | 274, 27 | | nothing |
 | Posted and plain uses of a word | 70, 12 | 55 | nothing |
 | `main` beside sleepers, with eight kinds of lock; Python's threads and Numba | 321, 16 | 135 | nothing |
-| Teams on one node, against vector clocks | 246, 78 | 80 | nothing. Its first form was right even under `entry`; the one that fails there ran on the last two builds |
+| Teams on one node, against vector clocks | 246, 78 | 80 | nothing. Its first form was right even under `entry`; the one that fails there ran on those two builds |
 | `std::call_once` with throws, nesting and outer mutexes | 21, 1 | 11 | nothing |
 | Drafted models, some with memory that comes and goes; scans of bound pages | 43, 8 | 90 | nothing |
 | Sequences of `single` | 39, 13 | 4 | a stop |
