@@ -1,6 +1,6 @@
 //! The cores to which a worker keeps while it waits, so that its node has the others.
 //!
-//! It has all its cores back before its program goes on. So no program counts fewer, and no thread or child inherits them.
+//! It has all its cores back before its program goes on, or a handler of that runs. So no program counts fewer, and no thread or child inherits them.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use std::cell::Cell;
@@ -56,14 +56,19 @@ impl Corner {
     }
 }
 
-/// Gives the calling thread its cores back, unless it has been given others meanwhile.
+/// Gives the calling thread its cores back, unless it has been given others meanwhile. A signal's handler may do so in the middle of this.
 pub fn leave() {
-    if let Some([own, kept]) = KEPT.take()
-        && sched_getaffinity(None) == Ok(kept)
-    {
+    let Some([own, kept]) = KEPT.get() else { return };
+    if sched_getaffinity(None) == Ok(kept) {
         // Where this is not allowed, the job is only slower.
         let _ = sched_setaffinity(None, &own);
     }
+    KEPT.set(None);
+}
+
+/// Whether the calling thread keeps to a corner.
+pub(crate) fn is_kept() -> bool {
+    KEPT.get().is_some()
 }
 
 #[cfg(test)]

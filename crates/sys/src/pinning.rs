@@ -3,7 +3,7 @@
 //! The worker *offers* its thread while it sleeps. The node may then *pin* it to one core, just before it wakes it. The worker
 //! withdraws the offer as it wakes, and before any signal's handler, and takes its own cores back. So no program sees fewer.
 
-use crate::corner::Corner;
+use crate::corner::{self, Corner};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity, sched_yield};
 use std::cell::Cell;
@@ -39,7 +39,11 @@ impl Offer {
         let has_all = |own: &CpuSet| {
             (cores.first..cores.end).all(|it| usize::from(it) < CpuSet::MAX_CPU && own.is_set(it.into()))
         };
-        let own = (cores != Corner::NONE).then(|| sched_getaffinity(None).ok()).flatten().filter(has_all);
+        // A handler may give a thread in a corner its cores back, and those of the corner would then pass for its own.
+        let own = (cores != Corner::NONE && !corner::is_kept())
+            .then(|| sched_getaffinity(None).ok())
+            .flatten()
+            .filter(has_all);
         if own.is_none() {
             return sleep();
         }

@@ -404,6 +404,9 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     if lockclock_sys::pinning::has_offered() && joined() {
         runtime().offer().withdraw();
     }
+    if !inside() {
+        lockclock_sys::corner::leave();
+    }
     // The action's mask holds a pause off only until a change of the mask is trapped.
     let work = || deliver_on_own_stack(signal, info, context);
     if is_fatal(signal) { pause::forbidden(work) } else { work() }
