@@ -24,6 +24,7 @@ wants "clang, lld and cmake" "the compiler wrappers" clang ld.lld cmake
 wants "a Python with Devito, named by DEVITO_PYTHON" "Devito" "${DEVITO_PYTHON:-DEVITO_PYTHON}"
 wants "lbzip2, x264, xz-utils and zstd" "packaged programs" lbzip2 x264 xz zstd
 [ -d "${OLD_GLIBC:-/opt/old-glibc}" ] || echo "not tested, for want of the folder OLD_GLIBC that .ci/run makes: glibc 2.34" >&2
+[ -d "${MKLROOT:-}" ] || echo "not tested, for want of the folder MKLROOT that .ci/run makes: MKL" >&2
 wants nftables "the diagnosis of firewalls" nft
 wants openssh-server "starting over ssh" ssh sshd
 wants pkgconf "make install" pkg-config
