@@ -11,6 +11,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 #[derive(Clone, Copy, Default)]
 pub(super) struct Origin {
     pub code: Option<Code>,
+    /// The heap makes it, to pass freed memory on.
+    pub is_recycling: bool,
 }
 
 /// Follows one worker's calls.
@@ -65,8 +67,9 @@ impl Marks {
     }
 
     pub fn begin(&mut self, call: &Call, line: &mut Line) {
-        let Origin { code } = std::mem::take(&mut self.origin);
-        let (state, site) = (self.state_in(call), self.site_of(code, line));
+        let Origin { code, is_recycling } = std::mem::take(&mut self.origin);
+        let state = if is_recycling { State::Discard } else { self.state_in(call) };
+        let site = self.site_of(code, line);
         self.call = Some(state);
         if state == State::Create && self.regions.is_empty() {
             self.leave_note(Note::Threads { count: self.threads + 1, site }, line);

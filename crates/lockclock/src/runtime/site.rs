@@ -31,10 +31,24 @@ pub fn note_allocation(Range { start, end }: Range<usize>) {
     }
 }
 
+thread_local! {
+    static IS_RECYCLING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Has a profile count the calls of `work` as giving freed memory back, since the program has taken no lock.
+pub fn recycling<T>(work: impl FnOnce() -> T) -> T {
+    let before = IS_RECYCLING.replace(true);
+    let result = work();
+    IS_RECYCLING.set(before);
+    result
+}
+
 /// Where a call that is about to be made comes from. Calls that end a section or take no time need no place.
 pub(super) fn origin_of(call: &Call) -> Option<Origin> {
+    let here = || Some(origin_at(caller().saturating_sub(1)));
     match call {
         _ if !is_profiled() => None,
+        _ if IS_RECYCLING.get() => here(),
         Call::Ask(Question::Leave { .. } | Question::End { .. } | Question::Frontier) => None,
         Call::Watch(_)
         | Call::TryWatch(_)
@@ -44,8 +58,12 @@ pub(super) fn origin_of(call: &Call) -> Option<Origin> {
         | Call::Watched => None,
         Call::Touch { .. } | Call::Unlock(_) | Call::UnlockOwn(_) | Call::Alive(_) | Call::Stay => None,
         Call::Renew(_) | Call::SaveOuter(_) | Call::Hops => None,
-        _ => Some(Origin { code: locate(caller().saturating_sub(1)) }),
+        _ => here(),
     }
+}
+
+pub(super) fn origin_at(guess: usize) -> Origin {
+    Origin { code: locate(guess), is_recycling: IS_RECYCLING.get() }
 }
 
 /// The program's instruction at `guess`, or else the one that has called into a runtime.

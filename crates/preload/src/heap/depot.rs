@@ -55,8 +55,13 @@ fn visit<A: remote::Carried, R: remote::Carried>(
     Some(result)
 }
 
+/// For blocks that have been freed, or are about to be.
+fn recycle<T>(work: impl FnOnce(&mut Depot) -> T) -> T {
+    lockclock::runtime::recycling(|| DEPOT.with(work))
+}
+
 fn pass_lock() {
-    DEPOT.with(|depot| depot.passages += 1);
+    recycle(|depot| depot.passages += 1);
 }
 
 pub fn take(order: Order) -> Delivery {
@@ -107,7 +112,7 @@ pub fn refund(bytes: usize) {
 
 /// The vast block that holds `address`.
 pub fn vast_around(address: usize) -> Option<Range<usize>> {
-    DEPOT.with(|depot| {
+    recycle(|depot| {
         depot.vast.iter().map(|&[start, size]| start..start + size).find(|block| block.contains(&address))
     })
 }
@@ -117,5 +122,5 @@ pub fn free_vast(block: usize) {
         let index = depot.vast.binary_search_by_key(&block, |&[start, _]| start).ok()?;
         Some(depot.vast.remove(index)[1])
     };
-    refund(DEPOT.with(remove).unwrap_or(0));
+    refund(recycle(remove).unwrap_or(0));
 }
