@@ -32,7 +32,7 @@ The folder [bugs](bugs) has a short file for each bug that has been mended since
 22. [Which disk is right](47-which-disk-is-right.md): resuming from disks.
 23. [An oracle that makes programs race-free](11-the-oracle.md): how the simulator knows the right answer.
 24. [One queue of tests](2701-one-queue-of-tests.md): how the tests are run.
-25. [Where the main job's time goes, with bindings and posted updates](2870-where-the-time-goes-after-bindings.md): what is still slow.
+25. [Where the main job's time goes](2883-where-the-time-goes-with-drafts.md): what is still slow.
 
 ## Designs that were replaced
 
@@ -486,3 +486,36 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Checking bindings, posted updates and drains from outside](2860-checking-bindings-posted-updates-and-drains.md)
 - [Where the main job's time goes, with bindings and posted updates](2870-where-the-time-goes-after-bindings.md)
 - [What bindings, posted updates and first use gain together](2871-the-gains-on-one-machine.md)
+- [Bindings that spare nothing](2880-bindings-that-spare-nothing.md)
+- [Drafts: a checkpoint reads still pages while the workers run](2881-drafts.md)
+- [What holds `main`'s fill and its sum](2882-what-holds-mains-phases.md)
+- [Where the main job's time goes, with fewer bindings and a spread model](2883-where-the-time-goes-with-drafts.md)
+- [A team keeps its seat after a lock](2884-a-seat-after-a-lock.md)
+- [Images that are added under `critical`](2900-images-under-critical.md)
+- [Short regions on posed machines, and where the imaging codes stand](2901-short-regions-and-the-scheduler.md)
+- [A saved section in four hops](2920-four-hops.md)
+- [Where a busy node's time goes](2921-a-busy-nodes-time.md)
+- [Saved sections on 64 real machines](2922-saved-sections-on-real-machines.md)
+- [Retiring `auto`](2940-retiring-auto.md)
+- [Turns at a busy lock](2941-turns-at-a-busy-lock.md)
+- [The worker's share of a record's section](2942-the-workers-share-of-a-record.md)
+- [`restart` by default, and what gives way for it](2960-restart-by-default.md)
+- [A straggler is named only if others wait for it](2961-who-waits-for-a-straggler.md)
+- [A job outlives its command, and `attach` takes its place](2962-a-job-without-its-command.md)
+- [Churn, and the cost of each fault](2963-churn-and-the-cost-of-each-fault.md)
+- [Threads that sleep cost `main` nothing](2980-threads-that-sleep.md)
+- [Numba](2981-numba.md)
+- [Devito's inversion](2982-devito.md)
+- [LLVM's and Intel's OpenMP](3000-llvms-openmp.md)
+- [Posted updates for clang](3001-posting-for-clang.md)
+- [LLVM's own OpenMP tests](3002-llvms-own-tests.md)
+- [Each thread has its own MKL](3003-mkl.md)
+- [One rank of MPI](3004-one-rank-of-mpi.md)
+- [A child's writes](3020-a-childs-writes.md)
+- [Children beside other machines' caches](3021-children-beside-other-machines-caches.md)
+- [The clauses that went wrong in silence, and had no case](3022-silent-clauses.md)
+- [First runs on sixteen machines](3040-first-runs-on-sixteen-machines.md)
+- [What each mechanism earns](3041-what-each-mechanism-earns.md)
+- [One migration through each interface](3042-one-migration-through-each-interface.md)
+- [Sixteen machines again](3043-sixteen-machines-again.md)
+- [Checking posted images, four hops and the new default from outside](3050-checking-posted-images-and-the-new-default.md)
