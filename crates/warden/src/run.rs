@@ -18,7 +18,7 @@ use std::os::fd::{OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 /// The state of one incarnation on this machine.
@@ -151,6 +151,8 @@ pub struct Family {
     /// The calls that have been taken after their incarnation was over. None once another process has the listener.
     /// It is locked from the taking of a call to its answer.
     pub held: Mutex<Option<Vec<Call>>>,
+    /// Set once its watcher has had the last look at its files.
+    pub followed: OnceLock<()>,
 }
 
 /// The inherited files in which `main` goes on here.

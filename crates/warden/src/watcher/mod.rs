@@ -41,7 +41,7 @@ use std::io;
 use std::os::fd::{AsFd, RawFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use writes::Write;
 
@@ -162,9 +162,11 @@ fn watch(term: &Term, socket: UnixStream) -> Result<(), Over> {
         return Ok(());
     }
     let Some(listener) = arrival.admit() else { return Ok(()) };
-    let family = Arc::new(Family { child, listener, held: Mutex::new(Some(Vec::new())) });
+    let family =
+        Arc::new(Family { child, listener, held: Mutex::new(Some(Vec::new())), followed: OnceLock::new() });
     term.warden.with(|state| state.families.push(family.clone()));
     watcher.follow(&family, renewal);
+    family.followed.get_or_init(|| ());
     let outcome = note_end(term, child);
     term.warden.with(|state| state.families.retain(|it| !Arc::ptr_eq(it, &family)));
     outcome
@@ -178,7 +180,11 @@ fn note_end(term: &Term, child: u32) -> Result<(), Over> {
 pub fn note_ends(term: &Term) -> Result<(), Over> {
     let families = term.with(|state| state.families.clone())?;
     let mut ended = families.iter().filter(|it| it.listener.wait(Some(Duration::ZERO)) == News::End);
-    ended.try_for_each(|it| note_end(term, it.child))?;
+    ended.try_for_each(|it| {
+        // The watcher's last look would take what the worker writes next for another program's.
+        it.followed.wait();
+        note_end(term, it.child)
+    })?;
     if families.is_empty() { Ok(()) } else { record(term, Recorder::flush_readings).map(drop) }
 }
 
