@@ -7,13 +7,14 @@ CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
 WHEEL_PROFILE  ?= release
+WHEELS         ?= build/wheels
 SEEDS          ?= 5000
 # Every rule takes what it has built from here, whatever the environment or Cargo's configuration says.
 export CARGO_TARGET_DIR := $(CURDIR)/target
 WRAPPERS  := $(shell cat crates/cli/one-word.names)
 MARKED_CC := LOCKCLOCK_CC="$(CC)" target/quick/lockclock cc
 
-.PHONY: all quick quick-product demo product install wheel uninstall test-binaries test test-long soak test-costs needs privileged-tests known-bugs known-issues random fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick quick-product demo product library install wheel uninstall test-binaries test test-long soak test-costs needs privileged-tests known-bugs known-issues random fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for benchmarks.
 all:
@@ -33,6 +34,9 @@ demo: build/rtm_openmp
 product:
 	$(CARGO) build --release -p lockclock-cli -p lockclock-preload
 
+library:
+	$(CARGO) build --release -p lockclock-preload
+
 install: product
 	install -D -m 755 -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/lockclock
 	for name in $(WRAPPERS); do install -m 755 crates/cli/one-word.sh $(DESTDIR)$(PREFIX)/bin/$$name || exit; done
@@ -45,14 +49,13 @@ install: product
 	$(RELEASE)/lockclock manual $(DESTDIR)$(PREFIX)/share
 
 # For `pip install`. maturin builds the command, and adds the library, the header and the scripts from build/wheel.
-wheel:
-	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace --lib --bins --examples
+wheel: $(if $(filter quick,$(WHEEL_PROFILE)),quick,library)
 	install -D -m 755 -t build/wheel/data/lib target/$(WHEEL_PROFILE)/liblockclock.so
 	strip --strip-debug build/wheel/data/lib/liblockclock.so
 	install -D -m 755 -t build/wheel/data/lib/lockclock build/wheel/data/lib/liblockclock.so
 	install -D -m 644 -t build/wheel/data/include include/lockclock.h
 	for name in $(WRAPPERS); do install -D -m 755 crates/cli/one-word.sh build/wheel/scripts/$$name || exit; done
-	$(MATURIN) build --profile $(WHEEL_PROFILE) --out build/wheels
+	$(MATURIN) build --profile $(WHEEL_PROFILE) --out "$(WHEELS)"
 
 uninstall:
 	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock $(addprefix bin/,$(WRAPPERS)) \
