@@ -42,7 +42,13 @@ fn what_a_job_that_ended_has_left_opens_whole_and_can_be_added_to() {
 fn so_does_a_compacted_log_that_a_kill_has_left_and_its_files_go_at_the_next_compaction() {
     if installed(&["xz"]) {
         let bank = Bank::new();
-        for name in ["format-11-killed", "format-13-killed", "format-13-late-killed", "format-15-killed"] {
+        for name in [
+            "format-11-killed",
+            "format-13-killed",
+            "format-13-late-killed",
+            "format-15-killed",
+            "format-16-killed",
+        ] {
             unpack(&bank, name);
             let (count, old) = (stored_count(&bank), bank.files());
             for _ in 0..2 {
