@@ -1,10 +1,13 @@
 //! Processes under test: their output, their end, and signals to them.
 
+use rustix::event::{PollFd, PollFlags};
 use rustix::process::Pid;
 pub use rustix::process::Signal;
+use std::fs::File;
 use std::io::Read;
+use std::os::fd::OwnedFd;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -43,30 +46,47 @@ pub fn is_alive(pid: u32) -> bool {
 
 /// One output stream, read as it comes.
 struct Capture {
-    bytes: Arc<Mutex<Vec<u8>>>,
+    pipe: Arc<Pipe>,
     reader: JoinHandle<()>,
 }
 
+struct Pipe {
+    end: File,
+    taken: Mutex<Vec<u8>>,
+}
+
+impl Pipe {
+    /// All that has been written so far, however far the reader's thread lags.
+    fn bytes(&self) -> MutexGuard<'_, Vec<u8>> {
+        let mut taken = self.taken.lock().unwrap();
+        let waiting = rustix::io::ioctl_fionread(&self.end).unwrap();
+        (&self.end).take(waiting).read_to_end(&mut taken).unwrap();
+        taken
+    }
+
+    fn read_until_closed(&self) {
+        let mut watch = [PollFd::new(&self.end, PollFlags::IN)];
+        while !watch[0].revents().contains(PollFlags::HUP) {
+            rustix::io::retry_on_intr(|| rustix::event::poll(&mut watch, None)).unwrap();
+            drop(self.bytes());
+        }
+    }
+}
+
 impl Capture {
-    fn of(mut stream: impl Read + Send + 'static) -> Self {
-        let bytes = Arc::<Mutex<Vec<u8>>>::default();
-        let shared = bytes.clone();
-        let reader = thread::spawn(move || {
-            let mut buffer = [0; 1 << 16];
-            while let Ok(count @ 1..) = stream.read(&mut buffer) {
-                shared.lock().unwrap().extend(&buffer[..count]);
-            }
-        });
-        Self { bytes, reader }
+    fn of(stream: impl Into<OwnedFd>) -> Self {
+        let pipe = Arc::new(Pipe { end: stream.into().into(), taken: Mutex::default() });
+        let shared = pipe.clone();
+        Self { pipe, reader: thread::spawn(move || shared.read_until_closed()) }
     }
 
     fn text(&self) -> String {
-        String::from_utf8_lossy(&self.bytes.lock().unwrap()).into_owned()
+        String::from_utf8_lossy(&self.pipe.bytes()).into_owned()
     }
 
     /// As much of its end as a failed test shows.
     fn end(&self) -> String {
-        let bytes = self.bytes.lock().unwrap();
+        let bytes = self.pipe.bytes();
         String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(SHOWN_BYTES)..]).into_owned()
     }
 }
@@ -188,5 +208,26 @@ impl Finished {
     pub fn failure(self) -> String {
         assert!(!self.status.success(), "it succeeded:\n{}\n{}", self.stdout, self.stderr);
         self.stderr
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::Write;
+
+    #[test]
+    fn a_capture_has_whatever_was_written_before_it_is_asked() {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        let capture = Capture::of(reader);
+        for count in 1..=1000 {
+            writer.write_all(b"x").unwrap();
+            assert_eq!(capture.text().len(), count);
+        }
+        writer.write_all(&vec![b'y'; 1 << 20]).unwrap();
+        assert!(!capture.reader.is_finished());
+        drop(writer);
+        eventually("its end", || capture.reader.is_finished().then_some(()));
+        assert_eq!(capture.text().len(), 1000 + (1 << 20));
     }
 }
