@@ -506,9 +506,10 @@ fn threads_that_only_write_to_anothers_file_stand_still_for_checkpoints() {
     job.finish().success();
 }
 
-/// A stopped worker has its node's signal pending then.
+/// A stopped worker has its node's signal pending then. Another may be pending from before it was stopped.
 fn is_told_of_the_end(pid: u32) -> bool {
-    !field(pid, "SigPnd").trim_matches('0').is_empty()
+    const JOB_ENDED: u64 = 1 << (64 - 1);
+    u64::from_str_radix(&field(pid, "SigPnd"), 16).unwrap() & JOB_ENDED != 0
 }
 
 fn start_tethered(sandbox: &Sandbox, options: &str, what: &str) -> (Running, Value) {
