@@ -17,8 +17,11 @@ use std::path::PathBuf;
 const HOPS: u32 = 2;
 /// How many more trips a construct may take on four times as many nodes.
 const GROWTH: u32 = 2;
-/// The regime of `restart`, without its checkpoints. The delay makes threads meet at whatever they take turns at.
-const OPTIONS: &str = "--run-ahead --link 4ms --report report.json";
+/// The regime of `restart`, without its checkpoints.
+const OPTIONS: &str = "--run-ahead --report report.json";
+/// A link's delay makes threads meet at whatever they take turns at. It must exceed their waits for a core, which grow with the nodes.
+const DELAY: &str = "4ms";
+const DELAY_FOR_64: &str = "20ms";
 
 /// A program whose constructs can be counted.
 pub struct Constructs {
@@ -68,8 +71,12 @@ impl Constructs {
 
     /// Runs these constructs with so many threads on each of so many nodes.
     pub fn count(&self, nodes: u32, threads: u32, constructs: &[&str]) -> Counts {
-        let mut command =
-            self.sandbox.lockclock(&format!("run --nodes {nodes} --workers-per-node {threads} {OPTIONS} --"));
+        self.count_with(DELAY, nodes, threads, constructs)
+    }
+
+    fn count_with(&self, delay: &str, nodes: u32, threads: u32, constructs: &[&str]) -> Counts {
+        let run = format!("run --nodes {nodes} --workers-per-node {threads} --link {delay} {OPTIONS} --");
+        let mut command = self.sandbox.lockclock(&run);
         command.arg(&self.program).args(constructs);
         command.env("OMP_NUM_THREADS", (nodes * threads).to_string()).env("OMP_STACKSIZE", "16M");
         let row = |line: &str| {
@@ -85,7 +92,7 @@ impl Constructs {
     /// Asserts that each construct takes at most two trips more on 64 nodes than on 16.
     #[track_caller]
     pub fn scale_to_64(&self, constructs: &[&str]) {
-        let [few, many] = [16, 64].map(|nodes| self.count(nodes, 1, constructs));
+        let [few, many] = [16, 64].map(|nodes| self.count_with(DELAY_FOR_64, nodes, 1, constructs));
         for &construct in constructs {
             assert!(
                 many.least(construct) <= few.most(construct) + GROWTH,

@@ -1,7 +1,8 @@
 /* What the runtime deals: chunks of loops, and fresh memory. */
 #include "trips.h"
 
-/* Two long chunks for each thread. The team would raise its idea of long for a loop that it knows, so each has another length. */
+/* Two long chunks for each thread. The team would raise its idea of long for a loop that it knows, so each has another length.
+ * A thread that is a whole chunk late leaves one to another, so they are far longer than a wait for a core. */
 static void two_chunks_each(int round) {
     int chunks = 2 * omp_get_max_threads();
 #pragma omp parallel
@@ -10,7 +11,7 @@ static void two_chunks_each(int round) {
         for (int i = 0; i < 1; i++) use(NULL);
 #pragma omp for schedule(dynamic) nowait
         for (int i = 0; i < chunks + round; i++)
-            if (i < chunks) usleep(50000);
+            if (i < chunks) usleep(250000);
     }
 }
 
