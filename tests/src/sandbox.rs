@@ -102,6 +102,16 @@ impl Sandbox {
         }
     }
 
+    /// Brings in `lockclock-cc`, for a job that compiles and then goes back. The compiler is an input of such a job, and each hard
+    /// link that another test makes to it counts as a change. So its files become copies.
+    pub fn install_compiler(&self) {
+        for name in ["lockclock-cc", "lockclock", "liblockclock.so"] {
+            succeed(
+                Command::new("cp").arg("--remove-destination").arg(built().join(name)).arg(self.path(name)),
+            );
+        }
+    }
+
     /// The path of a file in the sandbox.
     pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)

@@ -1665,7 +1665,7 @@ fn devito_weathers_them_with_a_kernel_that_it_has_compiled() {
         let sandbox = Sandbox::new();
         fs::copy(repository().join("examples/devito/shot.py"), sandbox.path("shot.py")).unwrap();
         let storm = "chaos restart --failure-timeout 2s --machines 5 --seed 5 --faults 3 --rerun-children";
-        sandbox.install("lockclock-cc");
+        sandbox.install_compiler();
         let variables = "TMPDIR=$PWD CC=$PWD/lockclock-cc DEVITO_LANGUAGE=openmp OMP_NUM_THREADS=4";
         let job = sandbox.shell(&format!("{variables} ./lockclock {storm} {python} $PWD/shot.py 64 3000"));
         assert!(job.finish().success().contains("PASSED"));

@@ -45,12 +45,7 @@ fn an_inversion_in_devito_loses_a_machine_and_gives_the_native_model() {
     const SIZE: &str = "--shape 96 32 32 --steps 64 --shots 1 --iterations 2";
     let Some(python) = python() else { return };
     let sandbox = Sandbox::new();
-    sandbox.install("lockclock-cc");
-    // The compiler is an input. Other tests make and remove hard links to it, which counts as a change.
-    sandbox
-        .shell("for it in lockclock* liblockclock.so; do cp -p $it own; mv own $it; done")
-        .finish()
-        .success();
+    sandbox.install_compiler();
     let native = start(&sandbox, sandbox.command("env"), &python, SCRIPT, SIZE).finish().success();
 
     std::fs::copy(repository().join("tests/programs/python/cued.py"), sandbox.path("cued.py")).unwrap();

@@ -329,12 +329,7 @@ fn devito_goes_back_while_its_compiler_runs() {
         return;
     }
     let sandbox = Sandbox::new();
-    sandbox.install("lockclock-cc");
-    // The compiler is an input here. Other tests make and remove hard links to it, which counts as a change.
-    sandbox
-        .shell("for it in lockclock* liblockclock.so; do cp -p $it own; mv own $it; done")
-        .finish()
-        .success();
+    sandbox.install_compiler();
     fs::copy(lockclock_tests::repository().join("examples/devito/shot.py"), sandbox.path("shot.py")).unwrap();
     // It waits once it has linked the kernel, and before Devito has been told so.
     let compiler = r#"#!/bin/sh
