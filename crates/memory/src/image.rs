@@ -52,8 +52,8 @@ pub trait Image {
     /// A word that all share.
     fn word(&self, word: Word) -> &AtomicU32;
 
-    /// The latest reading of the program's monotonic clock that has been made at this node, or that it has heard of.
-    fn latest_reading(&self) -> &AtomicU64;
+    /// What this node knows of the program's monotonic clock.
+    fn clock_words(&self) -> &ClockWords;
 
     /// Wakes the workers that sleep on a word.
     fn wake(&self, word: Word);
@@ -91,4 +91,16 @@ pub trait Image {
         }
         &buffer[..filled]
     }
+}
+
+/// What a node and its workers share to keep readings of the program's monotonic clock in order. Each only grows.
+#[derive(Default)]
+#[repr(C)]
+pub struct ClockWords {
+    /// The latest reading that has been made at this node, or that it has heard of.
+    pub latest_reading: AtomicU64,
+    /// How often a thread of this node may have had news from outside the job's memory, such as that a file exists.
+    pub news_here: AtomicU64,
+    /// How often this node has learnt that the same count has grown at another.
+    pub news_elsewhere: AtomicU64,
 }

@@ -26,7 +26,7 @@ pub use clash::Clash;
 pub use diff::PageDiff;
 pub use encoded_diff::EncodedDiff;
 pub use excerpts::Excerpts;
-pub use image::{Image, WORDS, Word};
+pub use image::{ClockWords, Image, WORDS, Word};
 pub use operation::{Operation, Posting};
 pub use order::{Clock, Stamp};
 pub use page_map::PageMap;

@@ -27,6 +27,11 @@ pub fn wall() -> Duration {
     on_one_machine(|| read(ClockId::Realtime))
 }
 
+/// By how many nanoseconds this clock is ahead of the kernel's.
+pub fn lead() -> i64 {
+    LEAD.load(SeqCst)
+}
+
 /// What this clock shows when the kernel's shows `moment`.
 pub fn from_kernels(moment: Duration) -> Duration {
     moved_by(moment, LEAD.load(SeqCst))

@@ -35,7 +35,7 @@ fn join() -> Runtime {
 
 fn set_up(description: &str) -> io::Result<Runtime> {
     let (line, image, welcome) = take_line(description)?;
-    let latest_reading = std::ptr::from_ref(image.latest_reading()).cast_mut().into();
+    let clock_words = std::ptr::from_ref(image.clock_words()).cast_mut().into();
     let memory = SharedMemory::new(&welcome.job, image)?;
     if welcome.job.outlives_workers() {
         lookahead::find_libc();
@@ -49,7 +49,7 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     Ok(Runtime {
         offer: std::ptr::from_ref(line.offer()).cast_mut().into(),
         news: std::ptr::from_ref(line.news()).cast_mut().into(),
-        latest_reading,
+        clock_words,
         driver: Mutex::new(Driver::new(&welcome, line, memory)),
         welcome,
         stack: Stack::new()?,

@@ -628,6 +628,7 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     let handler = || {
         // SAFETY: the kernel passes it.
         if is_from_another_process(unsafe { &*info }) {
+            super::note_news();
             ON_MESSAGE.get().inspect(|hear| hear());
         }
         handler()

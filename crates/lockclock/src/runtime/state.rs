@@ -15,7 +15,7 @@ use rustix::process::getpid;
 use std::cell::Cell;
 use std::hint::black_box;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
 /// libc runs a thread's destructors up to this far above the shared part of its stack, into which calls then grow.
@@ -27,8 +27,8 @@ pub(super) struct Runtime {
     /// What a call sleeps on.
     pub news: AtomicPtr<Event>,
     pub offer: AtomicPtr<Offer>,
-    /// The image's [latest reading](Image::latest_reading) of the clock, which is used without the driver.
-    pub latest_reading: AtomicPtr<AtomicU64>,
+    /// The image's [words of the clock](Image::clock_words), which are used without the driver.
+    pub clock_words: AtomicPtr<lockclock_memory::ClockWords>,
     /// For calls made on a shared stack.
     pub stack: Stack,
     /// Tells the worker from a child of `vfork`, which has the same memory.
@@ -48,7 +48,7 @@ impl Runtime {
 
     /// Says that this is now another process, with another line and image.
     pub fn move_to(&self, line: &Line, image: &dyn Image) {
-        self.latest_reading.store(std::ptr::from_ref(image.latest_reading()).cast_mut(), Relaxed);
+        self.clock_words.store(std::ptr::from_ref(image.clock_words()).cast_mut(), Relaxed);
         self.news.store(std::ptr::from_ref(line.news()).cast_mut(), Relaxed);
         self.offer.store(std::ptr::from_ref(line.offer()).cast_mut(), Relaxed);
         self.process.store(getpid().as_raw_pid(), Relaxed);

@@ -4,43 +4,109 @@
 //! therefore measures how far `main`'s clock is ahead of its [process's](lockclock_sys::clock), when the program first needs
 //! that, and adds this to each reading. Deadlines go the other way. A rank has its process's clock.
 //!
-//! That measurement may be off by a round trip. So nodes also pass the latest reading on with their messages, and a thread whose clock
-//! is behind that sets it forward, as in Lamport's rule for physical clocks.
+//! That measurement may be off by a round trip, unless both read the same kernel's clock. Why readings stay in order all the same:
+//!
+//! 1. No thread's clock is ahead of `main`'s. It takes the least lead that its measurements allow, and gives up as much as clocks drift.
+//! 2. Nodes pass the latest reading on with their messages, and a thread whose clock is behind that sets it forward, as in Lamport's rule
+//!    for physical clocks.
+//! 3. A file carries no reading. So nodes also pass on that a thread has had [news](note_news) from outside, and a thread that comes after
+//!    such news asks `main` before its next reading. By the first rule, the answer is later than any reading before the news.
 //!
 //! The kernel's other clocks that count from its boot are all read as this one.
 
-use super::context::{Flag, MAIN, in_program, is_rank, me};
+use super::context::{MAIN, Solo, in_program, is_rank, me};
 use super::system_call::SystemCall;
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime;
+use lockclock_memory::ClockWords;
+use lockclock_protocol::WorkerId;
 use lockclock_sys::clock::{self, lead_of, moved_by};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
-/// How long a measurement holds. Clocks that nothing keeps in step drift apart by up to a millisecond in that time.
+/// How long a measurement holds.
 const TRUSTED_FOR: Duration = Duration::from_secs(10);
+/// Clocks that nothing keeps in step drift apart by up to one part in so many.
+const DRIFT: u32 = 10_000;
 /// Each bounds the lead by its round trip, and the first is often slow.
 const SAMPLES: usize = 3;
 /// A timer's moment before this is on a monotonic clock, or has long passed on the wall clock too.
 const LONGEST_UPTIME: Duration = Duration::from_secs(1_000_000_000);
 
-static ASK_MAIN: OnceLock<fn() -> Option<Duration>> = OnceLock::new();
+static ASK: OnceLock<fn(WorkerId) -> Option<Sample>> = OnceLock::new();
 /// By how many nanoseconds the program's clock is ahead of this process's.
 static LEAD: AtomicI64 = AtomicI64::new(0);
-/// Until when that holds, in nanoseconds, and after how many moves of this process it was measured.
-static TRUSTED_UNTIL: AtomicU64 = AtomicU64::new(0);
-static MOVES: AtomicU32 = AtomicU32::new(0);
-/// False if the job was ending when the thread first asked. Its clock may then be days off.
-static IS_MEASURED: Flag = Flag::new();
 /// This thread's latest reading, in nanoseconds. Its node's begins anew at a restart.
 static LATEST: AtomicU64 = AtomicU64::new(0);
+static SETTING: Solo<Setting> = Solo::new();
 
-/// Says how a thread reads the clock of `main`'s process. That gives nothing once the job is ending.
-pub fn start(ask_main: fn() -> Option<Duration>) {
-    ASK_MAIN.get_or_init(|| ask_main);
+/// How a thread has come by its [`LEAD`].
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Source {
+    /// It has not asked yet, or the job was ending. Its clock may be days off.
+    #[default]
+    Unknown,
+    SameKernel,
+    /// The lead allows for drift up to that time on the process's clock.
+    Measured(Duration),
+}
+
+#[derive(Default)]
+struct Setting {
+    source: Source,
+    /// Until when it holds, and after how many moves of this process it was made.
+    trusted_until: Duration,
+    moves: u32,
+    /// The node's count of news when this thread last asked `main`.
+    news: u64,
+}
+
+impl Setting {
+    fn is_due(&self) -> bool {
+        clock::now() >= self.trusted_until || self.moves != clock::moves()
+    }
+
+    /// Sets the clock back by what it may have gained since the last time, and gives that.
+    fn allow_for_drift(&mut self) -> Duration {
+        let Source::Measured(until) = &mut self.source else { return Duration::ZERO };
+        let gain = clock::now().saturating_sub(*until) / DRIFT;
+        *until += gain * DRIFT;
+        LEAD.fetch_sub(gain.as_nanos() as i64, Relaxed);
+        gain
+    }
+}
+
+/// A process's answer about the program's clock.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    reading: Duration,
+    /// By how many nanoseconds that is ahead of the kernel's clock.
+    lead: i64,
+    /// Stands for the kernel, and for the time namespace.
+    kernel: (u64, Option<u64>),
+}
+
+/// Says how a thread has a worker's process take a [`sample`]. That gives nothing once the job is ending.
+pub fn start(ask: fn(WorkerId) -> Option<Sample>) {
+    ASK.get_or_init(|| ask);
+}
+
+/// For any thread of a process on that machine.
+pub fn sample(machine: u64) -> Sample {
+    // A kernel that has no time namespaces has no such entry.
+    let namespace = rustix::fs::stat(c"/proc/self/ns/time").ok().map(|it| it.st_ino);
+    let lead = LEAD.load(Relaxed);
+    Sample { reading: moved_by(clock::now(), lead), lead: clock::lead() + lead, kernel: (machine, namespace) }
+}
+
+/// For the program's thread, after a call that may have told it of another's deed.
+pub fn note_news() {
+    // A reading of `main`'s says more, and costs the others no round trip.
+    if me() == MAIN { _ = now() } else { runtime::note_news() }
 }
 
 /// Whether the caller has the program's clock. Its system calls are then trapped, so that their deadlines can be converted.
@@ -58,53 +124,91 @@ pub fn now() -> timespec {
     if !in_program() || !runtime::joined() {
         return to_timespec(clock::now().max(Duration::from_nanos(LATEST.load(Relaxed))));
     }
-    let lead = lead();
-    let reading = runtime::with_latest_reading(|latest| {
-        // It is loaded first, so that a clock which is right is never behind it.
-        let least = latest.load(SeqCst).max(LATEST.load(Relaxed));
-        let measured = moved_by(clock::now(), lead).as_nanos() as u64;
-        let reading = measured.max(least);
-        LEAD.fetch_add((reading - measured) as i64, Relaxed);
-        LATEST.store(reading, Relaxed);
-        if me() == MAIN || IS_MEASURED.get() {
-            latest.fetch_max(reading, SeqCst);
-        }
-        reading
+    measure_if(|setting, news| {
+        setting.is_due() || matches!(setting.source, Source::Measured(_)) && setting.news != news
     });
-    to_timespec(Duration::from_nanos(reading))
+    to_timespec(Duration::from_nanos(runtime::with_clock_words(|words| SETTING.with(|it| read(it, words)))))
+}
+
+fn read(setting: &mut Setting, words: &ClockWords) -> u64 {
+    // Unless it waits for as long as it is set back, a sleep would seem shorter than it was asked to be.
+    let gain = setting.allow_for_drift();
+    if !gain.is_zero() {
+        let end = clock::now() + gain;
+        while clock::now() < end {
+            std::hint::spin_loop();
+        }
+    }
+    // It is loaded first, so that a clock which is right is never behind it.
+    let least = words.latest_reading.load(SeqCst).max(LATEST.load(Relaxed));
+    let measured = moved_by(clock::now(), LEAD.load(Relaxed)).as_nanos() as u64;
+    let reading = measured.max(least);
+    LEAD.fetch_add((reading - measured) as i64, Relaxed);
+    LATEST.store(reading, Relaxed);
+    if me() == MAIN || setting.source != Source::Unknown {
+        words.latest_reading.fetch_max(reading, SeqCst);
+    }
+    reading
 }
 
 /// What the process's clock shows when the program's shows `moment`.
 pub fn on_own_clock(moment: Duration) -> Duration {
-    moved_by(moment, -lead())
-}
-
-fn lead() -> i64 {
     if !in_program() {
-        return 0;
+        return moment;
     }
-    let is_due = clock::now().as_nanos() as u64 >= TRUSTED_UNTIL.load(Relaxed);
-    if me() != MAIN && (is_due || MOVES.load(Relaxed) != clock::moves()) {
-        runtime::holding_handlers(measure);
-    }
-    LEAD.load(Relaxed)
+    measure_if(|setting, _| setting.is_due());
+    SETTING.with(|setting| {
+        let own = moved_by(moment, -LEAD.load(Relaxed));
+        // A handler that reads the clock meanwhile sets it back.
+        let Source::Measured(until) = setting.source else { return own };
+        own.saturating_add(own.saturating_sub(until).min(TRUSTED_FOR) / DRIFT)
+    })
 }
 
-/// The lead changes only if it cannot be right. So it stays zero on `main`'s own machine.
-fn measure() {
-    let (mut least, mut most) = (i64::MIN, i64::MAX);
-    MOVES.store(clock::moves(), Relaxed);
-    TRUSTED_UNTIL.store((clock::now() + TRUSTED_FOR).as_nanos() as u64, Relaxed);
-    for _ in 0..SAMPLES {
+/// `is_needed` is also given the node's count of news.
+fn measure_if(is_needed: impl FnOnce(&Setting, u64) -> bool) {
+    let count = |words: &ClockWords| words.news_here.load(SeqCst) + words.news_elsewhere.load(SeqCst);
+    let check =
+        |words: &ClockWords| Some(count(words)).filter(|&news| SETTING.with(|it| is_needed(it, news)));
+    if me() != MAIN
+        && runtime::joined()
+        && let Some(news) = runtime::with_clock_words(check)
+    {
+        runtime::holding_handlers(|| measure(news));
+    }
+}
+
+fn measure(news: u64) {
+    let ask = |worker| ASK.get().and_then(|ask| ask(worker));
+    let (is_due, has_moved) = SETTING.with(|setting| {
+        let was = (setting.is_due(), setting.moves != clock::moves());
+        (setting.trusted_until, setting.moves) = (clock::now() + TRUSTED_FOR, clock::moves());
+        setting.news = news;
+        was
+    });
+    let Some(own) = ask(me()) else { return };
+    let (mut least, mut most, mut exact) = (i64::MIN, i64::MAX, None);
+    for _ in 0..if is_due { SAMPLES } else { 1 } {
         let asked = clock::now();
-        let Some(mains) = ASK_MAIN.get().and_then(|ask| ask()) else { return };
-        (least, most) = (least.max(lead_of(mains, clock::now())), most.min(lead_of(mains, asked)));
+        let Some(mains) = ask(MAIN) else { return };
+        least = least.max(lead_of(mains.reading, clock::now()));
+        most = most.min(lead_of(mains.reading, asked));
+        exact = (mains.kernel == own.kernel).then(|| mains.lead - clock::lead());
     }
-    if !(least..=most).contains(&LEAD.load(Relaxed)) {
-        // A clock that is behind is soon set forward, but one that is ahead would set all others forward.
-        LEAD.store(least, Relaxed);
-    }
-    IS_MEASURED.set(true);
+    SETTING.with(|setting| {
+        // Copies of one virtual machine may pass for the same kernel.
+        if let Some(lead) = exact.filter(|lead| (least..=most).contains(lead)) {
+            LEAD.store(lead, Relaxed);
+            setting.source = Source::SameKernel;
+            return;
+        }
+        // What it knew before may be better, since this round trip may have been slower.
+        setting.allow_for_drift();
+        let holds = matches!(setting.source, Source::Measured(_)) && !has_moved;
+        let former = Some(LEAD.load(Relaxed)).filter(|&lead| holds && lead <= most);
+        LEAD.store(former.map_or(least, |former| former.max(least)), Relaxed);
+        setting.source = Source::Measured(clock::now());
+    });
 }
 
 fn to_timespec(time: Duration) -> timespec {

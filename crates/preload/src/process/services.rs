@@ -14,8 +14,8 @@ use crate::services::{mappings, output, settings, streams};
 use crate::synchronisation;
 use crate::trap::sequel::Sequel;
 use crate::trap::{
-    attachments, channels, confinement, delivery, first_thread, forward, numbers, open_file_locks, own_entry,
-    pointers, record_locks, signs, strays, thread_ids,
+    attachments, channels, confinement, delivery, first_thread, forward, news, numbers, open_file_locks,
+    own_entry, pointers, record_locks, signs, strays, thread_ids,
 };
 use libc::{c_int, ucontext_t};
 use lockclock::runtime;
@@ -77,10 +77,14 @@ fn serve_as_it_is(call: SystemCall) -> Emulated {
             .or_else(|| first_to_make(call, |service| serve(service, call)))
             .or_else(|| make_here(call))
     };
-    channels::with_file_locks(call, |call| {
-        channels::with_other_lockers(call, |call| {
-            signs::around(call, |call| {
-                open_file_locks::beside_children(call, |call| open_file_locks::across_machines(call, make))
+    news::around(call, || {
+        channels::with_file_locks(call, |call| {
+            channels::with_other_lockers(call, |call| {
+                signs::around(call, |call| {
+                    open_file_locks::beside_children(call, |call| {
+                        open_file_locks::across_machines(call, make)
+                    })
+                })
             })
         })
     })

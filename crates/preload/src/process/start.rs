@@ -83,7 +83,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         may_have_children: children::may_be_running,
         childrens_holds: children::holds,
     });
-    clock::start(|| remote::try_ask(MAIN, |()| lockclock_sys::clock::now(), ()));
+    start_clock();
     output::start();
     streams::note_jobs_files();
     complaints::start();
@@ -158,4 +158,15 @@ unsafe fn share_strings(list: Strings) -> (c_int, Strings) {
     let copies = texts.map(|text| heap::copy_of(text.to_bytes_with_nul()).cast::<c_char>());
     let copies: Vec<_> = copies.chain([ptr::null_mut()]).collect();
     (copies.len() as c_int - 1, heap::copy_of(&copies))
+}
+
+fn start_clock() {
+    use remote::coherence::caches::machine;
+    // That opens a file, which a deputy must not do while the program chooses its descriptors.
+    if me() == MAIN {
+        runtime::on_private_stack(machine);
+    }
+    clock::start(|worker| {
+        remote::try_ask(worker, |()| runtime::on_private_stack(|| clock::sample(machine())), ())
+    });
 }

@@ -13,6 +13,7 @@ pub mod first_thread;
 pub mod forward;
 mod forwarded;
 mod messages;
+pub mod news;
 pub mod numbers;
 pub mod open_file_locks;
 pub mod own_entry;

@@ -11,6 +11,7 @@ pub(crate) mod agent;
 pub(crate) mod coordinator;
 pub mod engine;
 pub(crate) mod home;
+mod news;
 mod post;
 mod service;
 mod status;

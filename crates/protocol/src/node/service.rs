@@ -32,8 +32,8 @@ pub struct Service {
     tick_at: Option<Time>,
     recalls_at: Option<Time>,
     buffer: Vec<u8>,
-    /// The Lamport time and the reading of the program's clock that each member has last been sent.
-    told: FxHashMap<NodeId, (Stamp, u64)>,
+    /// The Lamport time, the reading of the program's clock and the version of the counts of news that each member has last been sent.
+    told: FxHashMap<NodeId, (Stamp, u64, u64)>,
 }
 
 impl Service {
@@ -90,7 +90,8 @@ impl Service {
     /// Puts the engine's messages into their links, and times its next tick.
     pub fn flush(&mut self, traffic: &mut Traffic, now: Time) {
         let (time, reading) = (self.engine.time(), self.engine.latest_reading());
-        for (to, message) in self.engine.outbox().iter() {
+        let (outbox, news) = self.engine.outbox_and_news();
+        for (to, message) in outbox.iter() {
             let is_notice = matches!(message, Message::PageUser(_, ToPageUser::WriteNotice { .. }));
             let due = message.patience().map(|ticks| beat_after(now, ticks));
             let mut put = |message: &Message| {
@@ -102,9 +103,13 @@ impl Service {
                     _ => self.links.send(*to, &self.buffer),
                 }
             };
-            let (last_time, last_reading) = self.told.insert(*to, (time, reading)).unwrap_or_default();
+            let (last_time, last_reading, last_news) =
+                self.told.insert(*to, (time, reading, news.version())).unwrap_or_default();
             let mut ahead = if last_time < time { put(&Message::Time(time)) } else { 0 };
             ahead += if last_reading < reading { put(&Message::Reading(reading)) } else { 0 };
+            for (node, count) in news.since(last_news) {
+                ahead += put(&Message::News(node, count));
+            }
             traffic.count_message(message.purpose(), ahead + put(message));
         }
         self.engine.outbox().clear();

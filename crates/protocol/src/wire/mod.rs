@@ -134,6 +134,8 @@ pub enum Message {
     /// The latest reading of the program's clock that the sender knows of, ahead of any other message if that has moved on.
     /// So no reading is earlier than one that the program has ordered before it.
     Reading(u64),
+    /// How often that node's threads have had news from outside, ahead of any other message if the sender knows of more than before.
+    News(NodeId, u64),
 }
 
 /// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.

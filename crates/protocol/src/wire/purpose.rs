@@ -49,7 +49,9 @@ impl Message {
                 | ToPageUser::Relay { .. }
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
-            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) | Self::Reading(_) => Purpose::Grants,
+            Self::LockHome(..) | Self::LockUser(..) | Self::Time(_) | Self::Reading(_) | Self::News(..) => {
+                Purpose::Grants
+            }
             Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) | Self::HeldBack(..) => {
                 Purpose::Publications
             }

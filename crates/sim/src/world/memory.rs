@@ -1,13 +1,13 @@
 //! A node's image and a worker's address space, with protection checked by hand.
 
-use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
+use lockclock_memory::{Address, ClockWords, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::restart::Written;
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::AtomicU32;
 
 /// Words that are made together, when the first of them is used.
 const WORDS_AT_ONCE: usize = 256;
@@ -25,7 +25,7 @@ struct Shared {
     freed: RefCell<BTreeSet<Page>>,
     words: Vec<OnceCell<Box<[AtomicU32]>>>,
     woken: RefCell<Vec<Word>>,
-    latest_reading: AtomicU64,
+    clock_words: ClockWords,
 }
 
 impl Default for Shared {
@@ -36,7 +36,7 @@ impl Default for Shared {
             freed: RefCell::default(),
             words,
             woken: RefCell::default(),
-            latest_reading: AtomicU64::new(0),
+            clock_words: ClockWords::default(),
         }
     }
 }
@@ -94,8 +94,8 @@ impl Image for SharedImage {
         &self.shared.words[word as usize / WORDS_AT_ONCE].get_or_init(make)[word as usize % WORDS_AT_ONCE]
     }
 
-    fn latest_reading(&self) -> &AtomicU64 {
-        &self.shared.latest_reading
+    fn clock_words(&self) -> &ClockWords {
+        &self.shared.clock_words
     }
 
     fn wake(&self, word: Word) {

@@ -14,7 +14,7 @@ pub use tripwires::{Seen, Tripwires};
 use crate::descriptor::out_of_the_way;
 use holes::{Puncher, punch};
 use lockclock_memory::{
-    Address, BLOCK_PAGES, Block, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
+    Address, BLOCK_PAGES, Block, ClockWords, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp, WORDS, Word,
 };
 use prefault::Prefaulter;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
@@ -25,21 +25,22 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::AtomicU32;
 use windows::{Window, Windows};
 
 const WORDS_BYTES: usize = WORDS as usize * size_of::<AtomicU32>();
 /// All that lies beyond the last page.
 const TAIL_BYTES: usize = WORDS_BYTES + LINE_BYTES + size_of::<Tripwires>();
-/// The latest reading of the clock has a cache line to itself.
+/// The clock's words have a cache line to themselves.
 const LINE_BYTES: usize = 64;
+const _: () = assert!(size_of::<ClockWords>() <= LINE_BYTES);
 
 /// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
 pub struct ImageFile {
     file: OwnedFd,
     /// They lie beyond the last page, where no fetch or eviction reaches. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
-    latest_reading: &'static AtomicU64,
+    clock_words: &'static ClockWords,
     tripwires: &'static Tripwires,
     windows: Windows,
     /// Each is started when it is first wanted.
@@ -73,7 +74,7 @@ impl ImageFile {
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
         // SAFETY: likewise.
-        let (latest_reading, tripwires) = unsafe {
+        let (clock_words, tripwires) = unsafe {
             (
                 window.start.add(WORDS_BYTES).cast().as_ref(),
                 window.start.add(WORDS_BYTES + LINE_BYTES).cast().as_ref(),
@@ -82,7 +83,7 @@ impl ImageFile {
         Ok(Self {
             file,
             words,
-            latest_reading,
+            clock_words,
             tripwires,
             windows: Windows::default(),
             prefaulter: None,
@@ -222,8 +223,8 @@ impl Image for ImageFile {
         self.lasting_word(word)
     }
 
-    fn latest_reading(&self) -> &AtomicU64 {
-        self.latest_reading
+    fn clock_words(&self) -> &ClockWords {
+        self.clock_words
     }
 
     fn wake(&self, word: Word) {

@@ -9,6 +9,7 @@ mod disk;
 
 use super::agent::Agent;
 use super::home::Home;
+use super::news::NewsCounts;
 use super::post::Post;
 use crate::context::{Context, Event, Races};
 pub use crate::context::{Counters, TICK};
@@ -33,6 +34,7 @@ pub struct Engine {
     agent: Agent,
     home: Home,
     post: Post,
+    news: NewsCounts,
     /// The epoch that each peer last announced.
     peers: FxHashMap<NodeId, Epoch>,
     /// Messages of epochs that this node has yet to enter.
@@ -50,8 +52,8 @@ impl Engine {
     pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>, data: Option<Data>) -> Self {
         let cx = Context::new(me, job, view.clone(), image);
         let (home, startup) = (Home::new(&cx), data.map(|data| Box::new(Startup::new(data))));
-        let (agent, post, peers, early, parked) = Default::default();
-        let mut engine = Self { cx, agent, home, post, peers, early, parked, halted: false, startup };
+        let (agent, post, news, peers, early, parked) = Default::default();
+        let mut engine = Self { cx, agent, home, post, news, peers, early, parked, halted: false, startup };
         if data.is_some() {
             engine.cx.log_writer = Some(Box::default());
         } else {
@@ -93,7 +95,11 @@ impl Engine {
         } else if let Message::Time(time) = message {
             self.cx.time = self.cx.time.max(time);
         } else if let Message::Reading(reading) = message {
-            self.cx.image.latest_reading().fetch_max(reading, SeqCst);
+            self.cx.image.clock_words().latest_reading.fetch_max(reading, SeqCst);
+        } else if let Message::News(node, count) = message {
+            if self.news.note(node, count) {
+                self.cx.image.clock_words().news_elsewhere.fetch_add(1, SeqCst);
+            }
         } else if !self.halted {
             self.cx.hops.handle_message(from, &message);
             self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
@@ -229,7 +235,13 @@ impl Engine {
 
     /// The same for a [`Message::Reading`].
     pub(super) fn latest_reading(&self) -> u64 {
-        self.cx.image.latest_reading().load(SeqCst)
+        self.cx.image.clock_words().latest_reading.load(SeqCst)
+    }
+
+    /// The messages to be sent, and the counts that a [`Message::News`] takes ahead of them.
+    pub(super) fn outbox_and_news(&mut self) -> (&[(NodeId, Message)], &NewsCounts) {
+        self.news.note(self.cx.me, self.cx.image.clock_words().news_here.load(SeqCst));
+        (&self.cx.outbox, &self.news)
     }
 
     /// The next thing for the driver to do.
@@ -394,6 +406,7 @@ impl Engine {
             Message::Entered(_)
             | Message::Time(_)
             | Message::Reading(_)
+            | Message::News(..)
             | Message::Depth(_)
             | Message::Disk(_) => {}
             Message::Reported { facts, tombstones } => {
