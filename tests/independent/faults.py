@@ -299,7 +299,7 @@ class Job:
         if state in ("empty", "old"):
             shutil.rmtree(victim.disk)
         if state == "old":
-            backup.rename(victim.disk)
+            shutil.move(backup, victim.disk)
         if state == "damaged":
             largest = max((path for path in victim.disk.rglob("*") if path.is_file()), key=os.path.getsize)
             with largest.open("r+b") as file:

@@ -8,6 +8,8 @@ import signal
 import time
 from collections import Counter
 from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
 from clients import batons, quilts, rereads, rumours, scribes, sweeps
@@ -205,7 +207,10 @@ class RestartingJob(Job):
 
 
 def run(scenario, build, isolated, folder):
-    with cluster(scenario.machines, folder, isolated) as machines:
+    """The machines' own disks are not the file system of the job's files, whose tally would otherwise be lost with one."""
+    with TemporaryDirectory(dir="/dev/shm") as disks, cluster(scenario.machines, folder, isolated) as machines:
+        for machine in machines:
+            machine.disk = Path(disks, machine.disk.name)
         job = RestartingJob(scenario, machines, folder, build)
         job.run(isolated)
     return job.judge()
