@@ -251,6 +251,75 @@ fn a_rank_is_refused_an_unknown_library_that_a_plugin_needs_if_that_could_find_a
     assert_eq!((job.status.code(), &*job.stdout), (Some(70), ""));
 }
 
+/// Three ranks add to a count in this way.
+fn count_unseen(sandbox: &Sandbox, options: &str, way: &str) -> Finished {
+    sandbox.run(&format!("run --ranks 3 --failure-timeout 1h {options} -- ./unseen_rank {way}"))
+}
+
+const MODES: [&str; 3] = ["--on-failure stop", "--on-failure continue", "--on-failure restart"];
+const UNSEEN: &str = "tests/programs/trust/unseen_rank.c";
+
+#[test]
+fn a_rank_is_refused_code_that_it_has_mapped_past_libcs_usual_functions() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked(UNSEEN, &["-llockclock"]);
+    for options in MODES {
+        for way in ["raw-mmap", "raw-mprotect", "syscall", "pkey_mprotect"] {
+            assert_refused(&count_unseen(&sandbox, options, way), "jit");
+        }
+        assert_eq!(count_unseen(&sandbox, options, "raw-others").success(), "3\n", "{options}");
+    }
+}
+
+/// Builds a marked plugin that needs these libraries, whose constructors run from the last to the first. Each is marked or not, and does that.
+fn with_needed(needed: &[(bool, &str)]) -> Sandbox {
+    let (sandbox, source) = (Sandbox::new(), "tests/programs/trust/constructor.c");
+    sandbox.compile_marked(UNSEEN, &["-llockclock"]);
+    let mut libraries = Vec::new();
+    for (index, (is_marked, deed)) in needed.iter().enumerate() {
+        let deed = format!("-DDEED={deed}");
+        let flags = [SHARED, &[&deed]].concat();
+        let compile = if *is_marked { Sandbox::compile_marked } else { Sandbox::compile_plain };
+        fs::rename(compile(&sandbox, source, &flags), sandbox.path(&format!("libneeded{index}.so"))).unwrap();
+        libraries.push(format!("-lneeded{index}"));
+    }
+    let mut flags = [SHARED, &["-DDEED=idle", "-Wl,--no-as-needed,-rpath,$ORIGIN"]].concat();
+    flags.extend(libraries.iter().map(String::as_str));
+    fs::rename(sandbox.compile_marked(source, &flags), sandbox.path("libplugin.so")).unwrap();
+    sandbox
+}
+
+#[test]
+fn an_unknown_constructor_that_uses_a_region_is_refused_however_it_has_found_that() {
+    for needed in [&[(false, "add")][..], &[(false, "copy")], &[(false, "add"), (true, "add")]] {
+        let sandbox = with_needed(needed);
+        for options in MODES {
+            assert_refused(&count_unseen(&sandbox, options, "load"), "libneeded0.so");
+        }
+        assert_refused(&count_unseen(&sandbox, MODES[0], "load-beside-a-thread"), "libneeded0.so");
+    }
+    assert_refused(
+        &count_unseen(&with_needed(&[(false, "store_in_thread")]), MODES[0], "load"),
+        "libneeded0.so",
+    );
+}
+
+#[test]
+fn one_that_uses_none_runs_and_so_does_a_known_one_that_does() {
+    let sandbox = with_needed(&[(true, "add"), (false, "idle")]);
+    for options in MODES {
+        assert_eq!(count_unseen(&sandbox, options, "load").success(), "3\n", "{options}");
+    }
+    assert_eq!(count_unseen(&sandbox, MODES[0], "load-beside-a-thread").success(), "3\n");
+    let job = count_unseen(&with_needed(&[(false, "add")]), "--trust libneeded0.so", "load");
+    assert_eq!(job.success(), "3\n");
+}
+
+#[test]
+fn a_marked_constructor_may_wait_for_a_thread_that_uses_a_region() {
+    assert_eq!(count_unseen(&with_needed(&[(true, "store_in_thread")]), MODES[0], "load").success(), "3\n");
+}
+
 /// Runs a scene that waits at a gate, and has it go back to a checkpoint that was taken there.
 fn run_with_a_restart(options: &str, arguments: &str) -> Finished {
     let sandbox = with_caller();

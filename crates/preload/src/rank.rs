@@ -3,7 +3,7 @@
 use crate::atomics;
 use crate::base::context::{ACTIVE, ProcessWide};
 use crate::base::{detours, image, stop};
-use crate::process::rank_calls;
+use crate::process::{own_instructions, rank_calls};
 use crate::{stand_ins, trust};
 use lockclock::interpose::rebind;
 use lockclock::runtime;
@@ -48,7 +48,9 @@ pub fn prepare() {
 }
 
 fn watch_code() {
-    runtime::on_trap(|context| atomics::ranks::serve(context) || detours::resume(context));
+    runtime::on_trap(|context| {
+        atomics::ranks::serve(context) || own_instructions::serve(context) || detours::resume(context)
+    });
     PREPARING.with(|()| {
         stand_ins::guard_foreign_locks();
         atomics::ranks::watch();

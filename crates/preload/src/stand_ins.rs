@@ -149,6 +149,7 @@ fn stand_ins() -> StandIns {
         .chain((!is_rank()).then(wrappers::all).into_iter().flatten())
         .chain((!is_rank()).then(long_texts::stand_in))
         .chain(wrappers::for_locks())
+        .chain(wrappers::for_code())
         .chain(wrappers::for_timers())
         .filter(is_wanted)
         .chain(overruled_by_openmp(&objects[..own], &objects[own]))

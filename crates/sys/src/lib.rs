@@ -16,6 +16,7 @@ pub mod futex;
 pub mod holds;
 pub mod image;
 pub mod loading;
+pub mod mappings;
 pub mod pages;
 pub mod pinning;
 pub mod platform;

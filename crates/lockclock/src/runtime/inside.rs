@@ -35,6 +35,8 @@ thread_local! {
     static PUTS_OFF: Cell<bool> = const { Cell::new(false) };
     /// The same for the signals that came while that was so.
     static PUT_OFF: Cell<u64> = const { Cell::new(0) };
+    /// What is to be told that it has entered the runtime, and that it is about to leave, while it is [loading](super::loading) a library.
+    pub(super) static ON_CROSSING: Cell<Option<fn(bool)>> = const { Cell::new(None) };
     /// What is to serve an [interrupt](super::interrupts) that has come.
     pub(super) static INTERRUPT: Cell<Option<fn()>> = const { Cell::new(None) };
 }
@@ -60,7 +62,9 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     let errno = unsafe { Cell::from_mut(&mut *libc::__errno_location()) };
     let kept = errno.get();
     set_inside(true);
+    ON_CROSSING.get().inspect(|tell| tell(true));
     let result = work();
+    ON_CROSSING.get().inspect(|tell| tell(false));
     set_inside(false);
     serve_interrupts();
     deliver_deferred();

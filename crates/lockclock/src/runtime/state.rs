@@ -139,7 +139,7 @@ pub(super) fn with_driver<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
     let driver = &runtime().driver;
     privately(|| {
         DRIVING.set(true);
-        let mut driver = driver.lock().expect("a panic in the runtime aborts");
+        let mut driver = super::closure::take(driver);
         let result = work(&mut driver);
         driver.show_stores();
         drop(driver);

@@ -36,7 +36,7 @@ pub mod unblocking;
 mod word;
 
 pub use calls::{atomic_thread_fence, exchange};
-pub use sites::{Found, is_libatomics};
+pub use sites::{Found, is_libatomics, system_call_at};
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;

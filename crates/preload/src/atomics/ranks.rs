@@ -4,6 +4,7 @@
 //! A rank that polls with plain loads is interrupted once more, after the change.
 
 use super::execute::Registers;
+use super::scan::Kind;
 use super::word::Word;
 use super::{execs, sites};
 use crate::base::context::{Flag, ProcessWide};
@@ -196,7 +197,8 @@ fn under_lock<T>(operands: &[Range<usize>], work: impl FnOnce() -> T, is_held_ba
 /// Makes the atomic instruction that has trapped. False for any other trap.
 pub fn serve(context: &mut ucontext_t) -> bool {
     let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
-    let Some((instruction, _)) = sites::instruction_at(address) else { return false };
+    let atomic = sites::instruction_at(address).filter(|it| it.1 != Kind::SystemCall);
+    let Some((instruction, _)) = atomic else { return false };
     let mut registers = Registers(&mut context.uc_mcontext.gregs);
     // SAFETY: the program was about to execute it.
     let word = unsafe { registers.word_of(&instruction) };

@@ -21,6 +21,8 @@ pub enum Kind {
     /// A compare-and-swap of the result of floating-point arithmetic.
     FloatingUpdate,
     Other,
+    /// It traps only in a rank, whose system calls are not seen otherwise.
+    SystemCall,
 }
 
 /// What a search of a file has found.
@@ -58,14 +60,16 @@ pub fn atomics_in(object: &Object) -> Atomics {
         }
         leads.retain(|&(Lead::Sure(place) | Lead::Possible(place))| stretches.contains(&place));
         doubtful::code_within(&mut stretches, &code, leads).iter().for_each(|piece| visit(piece));
-        may_hide_more = may_hide_more || doubtful::may_hide(&stretches, &code, is_read_modify_write);
+        let traps = |it: &Instruction| is_read_modify_write(it) || it.mnemonic() == Mnemonic::Syscall;
+        may_hide_more = may_hide_more || doubtful::may_hide(&stretches, &code, traps);
     }
     Atomics { sites: found, may_hide_more }
 }
 
 /// The same for code that has just been compiled. `None` if it does not all read as that.
 pub fn atomics_in_generated(code: &[u8]) -> Option<Vec<usize>> {
-    Some(atomics_among(&decode_unlisted(code)?).into_iter().map(|(site, _)| site).collect())
+    let found = atomics_among(&decode_unlisted(code)?).into_iter();
+    Some(found.filter(|&(_, kind)| kind != Kind::SystemCall).map(|(site, _)| site).collect())
 }
 
 /// Some linkers put a file's constants in the segment of its code, after the function that ends that.
@@ -155,6 +159,7 @@ fn atomics_among(code: &[Instruction]) -> Vec<(usize, Kind)> {
     for (index, instruction) in code.iter().enumerate() {
         let before = &code[index.saturating_sub(REACH)..index];
         let kind = match instruction.mnemonic() {
+            Mnemonic::Syscall => Kind::SystemCall,
             _ if is_fence(instruction) => Kind::Fence,
             _ if !is_read_modify_write(instruction) => continue,
             Mnemonic::Cmpxchg if gives_floating_result(before) => Kind::FloatingUpdate,

@@ -10,7 +10,7 @@ use super::unblocking;
 use crate::base::context::ProcessWide;
 use crate::base::image::{self, Definition, Object};
 use crate::base::layout::GENERATED;
-use crate::base::stop;
+use crate::base::{detours, stop};
 use crate::heap;
 use iced_x86::{Instruction, Mnemonic};
 use lockclock::runtime;
@@ -73,13 +73,21 @@ pub fn watch_in_rank() -> bool {
             let Atomics { sites: mut found, may_hide_more } =
                 if is_local { Atomics::default() } else { scan_cache::atomics_in(&object) };
             found.retain(|&(_, kind)| kind != Kind::Fence);
+            let calls = found.iter().filter(|it| it.1 == Kind::SystemCall);
+            let calls = Vec::from_iter(calls.map(|&(site, _)| decode(site..code.end)));
+            if !calls.is_empty() && crate::trust::may_generate(&object) {
+                detours::copy_system_calls(&calls);
+            } else {
+                found.retain(|&(_, kind)| kind != Kind::SystemCall);
+            }
             if !found.is_empty() {
                 unblocking::in_all_threads();
             }
             set_traps(Found { code, is_local, may_hide_more, list: (0, 0) }, &found);
         }
     }
-    has_calls || runtime::privately(|| !TRAPS.read().expect("never poisoned").is_empty())
+    let has_atomics = || TRAPS.read().expect("never poisoned").values().any(|it| it.1 != Kind::SystemCall);
+    has_calls || runtime::privately(has_atomics)
 }
 
 /// Whether a file uses libatomic's functions.
@@ -152,6 +160,7 @@ fn search(object: &Object) -> Atomics {
         return Atomics::default();
     }
     let mut found = scan_cache::atomics_in(object);
+    found.sites.retain(|&(_, kind)| kind != Kind::SystemCall);
     if object.is_python() {
         found.sites.retain(|&(site, _)| !object.is_interpreter_at(site));
     } else if object.file_name().starts_with(b"_nrt_python.") {
@@ -191,6 +200,11 @@ fn protect(code: &Range<usize>, more: MprotectFlags) {
              allow the program writable code"
         ));
     }
+}
+
+/// Where the `syscall` instruction ends in whose place there is a trap at `address`.
+pub fn system_call_at(address: usize) -> Option<u64> {
+    instruction_at(address).filter(|it| it.1 == Kind::SystemCall).map(|it| it.0.next_ip())
 }
 
 /// The instruction in whose place there is a trap at `address`.

@@ -20,7 +20,8 @@ type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
 
 /// The signal by which libc has all threads do a `setuid`.
 pub const SIGSETXID: c_int = 33;
-const FAULTS: u64 = 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1);
+/// The signals of traps and faults, as a mask.
+pub const FAULTS: u64 = 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1);
 
 static HAS_TRAPS: Flag = Flag::new();
 /// libc's handler of that signal.

@@ -153,6 +153,33 @@ pub fn lay(mut detours: Vec<Detour>, shared: &Range<usize>) -> Option<()> {
     detours.iter().try_for_each(|detour| detour.open(distance))
 }
 
+/// Makes a copy of each of these `syscall` instructions, which jumps back to the next. [`resume`] leads there from a trap in its place.
+pub fn copy_system_calls(calls: &[Instruction]) {
+    /// `syscall; jmp [rip]`, which the address follows.
+    const COPY: [u8; 8] = *b"\x0F\x05\xFF\x25\0\0\0\0";
+    const BYTES: usize = COPY.len() + size_of::<u64>();
+    let length = (calls.len() * BYTES).next_multiple_of(PAGE_SIZE);
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: it replaces nothing.
+    let mapped = unsafe { mmap_anonymous(std::ptr::null_mut(), length, access, MapFlags::PRIVATE) };
+    let lay = |start: usize| {
+        LAID.with(|laid| {
+            laid.pages.push(start..start + length);
+            for (call, copy) in calls.iter().zip((start..).step_by(BYTES)) {
+                // SAFETY: it lies in the new pages.
+                unsafe { (copy as *mut [[u8; 8]; 2]).write([COPY, call.next_ip().to_le_bytes()]) };
+                laid.copies.insert(call.ip() as usize, copy);
+            }
+        });
+        protect_code(&(start..start + length), MprotectFlags::empty())
+    };
+    if mapped.ok().and_then(|start| lay(start.expose_provenance())).is_none() {
+        super::stop(format_args!(
+            "cannot make the code by which it watches its `syscall` instructions; give --trust jit"
+        ));
+    }
+}
+
 /// The pages of all stubs.
 pub fn pages() -> Vec<Range<usize>> {
     LAID.with(|laid| laid.pages.clone())

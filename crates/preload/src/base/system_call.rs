@@ -64,6 +64,26 @@ impl SystemCall {
         }
     }
 
+    /// Makes it from where it is trapped, if the thread's calls are. `errno` is kept.
+    pub fn make_by_libc(self) -> Result<usize, Errno> {
+        let [a, b, c, d, e, f] = self.arguments;
+        // SAFETY: it is sound to make, and libc gives every thread an `errno`.
+        unsafe {
+            let kept = *__errno_location();
+            let result = lockclock::next!(fn syscall(i64, usize, usize, usize, usize, usize, usize) -> isize)(
+                self.number,
+                a,
+                b,
+                c,
+                d,
+                e,
+                f,
+            );
+            let error = __errno_location().replace(kept);
+            usize::try_from(result).map_err(|_| Errno::from_raw_os_error(error))
+        }
+    }
+
     /// Makes it without a word to the warden of a job that restarts.
     pub fn make_raw(self) -> Result<usize, Errno> {
         let [a, b, c, d, e, f] = self.arguments;

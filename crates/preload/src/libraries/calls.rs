@@ -56,13 +56,16 @@ fn choose_opener(caller: usize) -> usize {
 /// A plugin may register itself, so that the rank calls it with no `dlsym` between.
 unsafe extern "C" fn open_in_rank(name: *const c_char, mode: c_int) -> *mut c_void {
     let old = lockclock::runtime::privately(|| image::objects().len());
-    // SAFETY: the caller's name is null or good.
-    let handle = unsafe { loader::open_for(CALLER.get(), name, mode) };
-    if !handle.is_null() && rebind::see_to_new_files() {
-        // SAFETY: a handle is a `link_map`, whose third word is the address of the file's dynamic section.
-        crate::trust::after_loading_in_rank(old, unsafe { handle.cast::<usize>().add(2).read() });
-    }
-    handle
+    let caller = CALLER.get();
+    crate::trust::while_loading_in_rank(old, || {
+        // SAFETY: the caller's name is null or good.
+        let handle = unsafe { loader::open_for(caller, name, mode) };
+        if !handle.is_null() && rebind::see_to_new_files() {
+            // SAFETY: a handle is a `link_map`, whose third word is the address of the file's dynamic section.
+            crate::trust::after_loading_in_rank(old, unsafe { handle.cast::<usize>().add(2).read() });
+        }
+        handle
+    })
 }
 
 fn choose_by_handle(handle: usize, ours: *const (), libcs: &Next) -> usize {

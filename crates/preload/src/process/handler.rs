@@ -20,9 +20,9 @@ use crate::remote::sleepers;
 use crate::restart::{effects, files, watched};
 use crate::services::{output, settings};
 use crate::stdlib::clocks;
-use crate::trap::dispatch::{self, SYS_USER_DISPATCH, is_watched, serve_watched, trapped_call};
+use crate::trap::dispatch::{self, SYS_USER_DISPATCH, give, is_watched, serve_watched, trapped_call};
 use crate::trap::{channels, confinement, first_id, pointers, shelter};
-use libc::{REG_RAX, REG_RIP, c_int, ucontext_t};
+use libc::{REG_RIP, c_int, ucontext_t};
 use lockclock::runtime;
 use lockclock_sys::clock;
 use rustix::io::Errno;
@@ -84,11 +84,6 @@ fn serve(info: &libc::siginfo_t, context: &mut ucontext_t) {
             context.uc_mcontext.gregs[REG_RIP as usize] = find(site as u64) as i64;
         }
     }
-}
-
-fn give(result: Result<usize, Errno>, context: &mut ucontext_t) {
-    context.uc_mcontext.gregs[REG_RAX as usize] =
-        result.map_or_else(|error| -i64::from(error.raw_os_error()), |value| value as i64);
 }
 
 fn consider(call: SystemCall) -> Emulated {

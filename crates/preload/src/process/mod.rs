@@ -14,6 +14,7 @@ pub mod handler;
 mod inheritance;
 pub mod lifecycle;
 pub mod masks;
+pub mod own_instructions;
 pub mod rank_calls;
 mod services;
 pub mod start;

@@ -45,13 +45,11 @@ extern "C" fn handle(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     if info.si_code != dispatch::SYS_USER_DISPATCH {
         return runtime::pass_on_sigsys(info, context);
     }
-    let emulated = emulate(dispatch::trapped_call(context), context);
-    let registers = &mut context.uc_mcontext.gregs;
-    match emulated {
-        Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
-        Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
-        None => registers[REG_RIP as usize] = stubs::find(registers[REG_RIP as usize] as u64) as i64,
+    if let Some(result) = emulate(dispatch::trapped_call(context), context) {
+        return dispatch::give(result, context);
     }
+    let next = &mut context.uc_mcontext.gregs[REG_RIP as usize];
+    *next = stubs::find(*next as u64) as i64;
 }
 
 fn emulate(call: SystemCall, context: &mut ucontext_t) -> Emulated {
@@ -74,7 +72,7 @@ fn emulate(call: SystemCall, context: &mut ucontext_t) -> Emulated {
 
 /// `sigprocmask`, on the mask that the handler's return puts back. A call that must fail is left to the kernel, since libraries
 /// make those to find out whether an address can be read.
-fn change_mask(call: SystemCall, mask: &mut u64) -> Emulated {
+pub(super) fn change_mask(call: SystemCall, mask: &mut u64) -> Emulated {
     let ([how, _, old, size, ..], before) = (call.arguments, *mask);
     if ![SIG_BLOCK, SIG_UNBLOCK, SIG_SETMASK].contains(&(how as c_int)) || size != size_of::<u64>() {
         return None;

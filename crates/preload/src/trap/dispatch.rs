@@ -78,6 +78,12 @@ pub fn trapped_call(context: &ucontext_t) -> SystemCall {
     unsafe { SystemCall::new(registers[REG_RAX as usize], arguments) }
 }
 
+/// For the handler: makes this the call's result.
+pub fn give(result: Result<usize, Errno>, context: &mut ucontext_t) {
+    context.uc_mcontext.gregs[REG_RAX as usize] =
+        result.map_or_else(|error| -i64::from(error.raw_os_error()), |value| value as i64);
+}
+
 /// Lets the calling thread's system calls through again.
 pub fn stop_watching() {
     IS_TRAPPED.set(false);

@@ -203,6 +203,22 @@ pub fn for_locks() -> impl Iterator<Item = (&'static CStr, StandIn)> {
     plain.into_iter().chain(on_files).chain(others)
 }
 
+/// The rare ones that may make memory executable, in any rank.
+pub fn for_code() -> [(&'static CStr, StandIn); 2] {
+    [
+        stand_in!(pkey_mprotect, |frame| make_code(
+            SYS_pkey_mprotect,
+            [frame[0], frame[1], frame[2], frame[3]]
+        )),
+        stand_in!(shmat, |frame| make_code(SYS_shmat, [frame[0], frame[1], frame[2]])),
+    ]
+}
+
+fn make_code<const N: usize>(number: i64, arguments: [usize; N]) -> Emulated {
+    // SAFETY: the program has asked for it.
+    crate::trust::make_code_in_rank(unsafe { SystemCall::new(number, arguments) })
+}
+
 /// A rank's timers are its own, but the runtime may have [postponed](runtime::forget_skipped) one.
 pub fn for_timers() -> [(&'static CStr, StandIn); 2] {
     [
@@ -231,6 +247,9 @@ fn kernels_timer(timer: usize) -> Option<c_int> {
 fn by_number(frame @ &[number, a, b, c, d, e, _, f]: &Frame, real: usize) -> Emulated {
     let (number, arguments) = (number as i64, [a, b, c, d, e, f]);
     let staged = || if is_rank() { None } else { make(number, &arguments) };
+    if let made @ Some(_) = make_code(number, arguments) {
+        return made;
+    }
     match number {
         SYS_exit_group => {
             runtime::part(a as c_int);

@@ -128,6 +128,20 @@ pub fn unknown_at(address: usize) -> Option<Unknown> {
     runtime::privately(|| judge()(&image::around(address)?))
 }
 
+/// What is unknown of the files after the first `old`.
+pub fn unknown_after(old: usize) -> Option<Unknown> {
+    runtime::privately(|| image::objects().iter().skip(old).find_map(judge()))
+}
+
+/// Whether a file may run, and has code of the user's own.
+pub fn is_users(file: &Object) -> bool {
+    match class_of(file) {
+        Class::Marked | Class::Vouched(_) => true,
+        Class::Trusted(_) => note::verdict_in_segments(file.notes()).is_some(),
+        Class::Unknown(_) => false,
+    }
+}
+
 /// Whether a file at this path would be trusted.
 pub fn has_trusted_name(path: &str) -> bool {
     !matches!(classify(path, None, None, &|_| true, &POLICY, sharing()), Class::Unknown(_))

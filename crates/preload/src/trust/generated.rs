@@ -6,6 +6,7 @@ use crate::base::{detours, image, stop};
 use iced_x86::{Decoder, DecoderError, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
 use lockclock::runtime;
 use lockclock_marking::class::Unknown;
+use lockclock_sys::mappings::{self, Mapping};
 use lockclock_sys::pages::EXECUTABLE;
 use rangemap::RangeMap;
 use rustix::mm::MprotectFlags;
@@ -20,13 +21,13 @@ static REWRITTEN: ProcessWide<Option<PathBuf>> = ProcessWide::new(None);
 
 /// All that can be executed now, with what it allows besides that and being read.
 pub fn find() -> RangeMap<usize, MprotectFlags> {
-    let maps = std::fs::read("/proc/self/maps").unwrap_or_else(|error| {
+    let maps = mappings::own().unwrap_or_else(|error| {
         if files::policy().trusts_generated() {
             return Vec::new();
         }
         stop(format_args!("cannot read /proc/self/maps ({error}) to find generated code; give --trust jit"))
     });
-    let mut found: RangeMap<_, _> = String::from_utf8_lossy(&maps).lines().filter_map(executable).collect();
+    let mut found: RangeMap<_, _> = maps.into_iter().filter_map(executable).collect();
     let (objects, emulators) = (image::objects(), runtime::emulators_pages());
     let known = objects
         .iter()
@@ -95,13 +96,11 @@ pub fn refuse_rewritten() {
     }
 }
 
-fn executable(line: &str) -> Option<(Range<usize>, MprotectFlags)> {
-    let mut fields = line.split_whitespace();
-    let ((start, end), access) = (fields.next()?.split_once('-')?, fields.next()?);
-    let [start, end] = [start, end].map(|address| usize::from_str_radix(address, 16).ok());
-    let more = if access.contains('w') { MprotectFlags::WRITE } else { MprotectFlags::empty() };
+fn executable(Mapping { pages, access, name, .. }: Mapping) -> Option<(Range<usize>, MprotectFlags)> {
     // libffi maps a page of its own file again, for its closures.
-    let is_known =
-        |name: &str| KERNELS.contains(&name) || name.starts_with('/') && files::has_trusted_name(name);
-    (access.contains('x') && !fields.nth(3).is_some_and(is_known)).then_some((start?..end?, more))
+    let is_known = || {
+        let name = name.strip_suffix(" (deleted)").unwrap_or(&name);
+        KERNELS.contains(&name) || name.starts_with('/') && files::has_trusted_name(name)
+    };
+    (access.contains(MprotectFlags::EXEC) && !is_known()).then_some((pages, access & MprotectFlags::WRITE))
 }

@@ -26,11 +26,14 @@ use crate::base::system_call::{Emulated, SystemCall};
 use crate::base::{image, trampolines};
 use company::Role;
 use libc::{REG_ERR, REG_RIP, REG_RSP, c_int, ucontext_t};
-use lockclock::interpose::Use;
+use lockclock::interpose::{Use, rebind, upkeep};
 use lockclock::runtime;
+use lockclock::runtime::loading::{self, Event};
 use lockclock_marking::class::Unknown;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::job::Mode;
+use std::ops::Range;
+use std::sync::Arc;
 
 /// The bit of a fault's error code that says it came of fetching an instruction.
 const FETCH: i64 = 1 << 4;
@@ -110,7 +113,7 @@ pub fn survey_in_rank() -> bool {
     if !HAS_BEGUN.replace(true) {
         files::sure_to_run(true).inspect(|code| strict::refuse(code));
         gates::note_generated();
-        lockclock::interpose::upkeep::on_new_code(|protected| {
+        upkeep::on_new_code(|protected| {
             generated::note_protection(protected);
             gates::note_generated();
             survey();
@@ -124,6 +127,58 @@ pub fn survey_in_rank() -> bool {
         crate::base::stop(format_args!("has no memory for an exit handler"));
     }
     gates::count() > 0
+}
+
+/// Has `load` load files for a rank that has `old` ones. Unknown constructors may run in it until a region is first used.
+pub fn while_loading_in_rank<T>(old: usize, load: impl FnOnce() -> T) -> T {
+    if runtime::inside() || is_only_rank() {
+        return load();
+    }
+    let watch = move |event| {
+        let refused = match event {
+            Event::Used => {
+                rebind::see_to_new_files();
+                return survey();
+            }
+            Event::Awaited(site) => files::unknown_at(site),
+            Event::Unwatched => files::unknown_after(old),
+        };
+        refused.inspect(|code| strict::refuse(code));
+    };
+    // A constructor may have opened its gate, as a destructor would.
+    let load = || {
+        let result = load();
+        gates::close_all();
+        result
+    };
+    loading::watching(Arc::new(watch), load)
+}
+
+/// Makes a rank's system call if it makes memory executable, and closes that.
+pub fn make_code_in_rank(call: SystemCall) -> Emulated {
+    let is_needed = may_add_code(call) && upkeep::makes_code(libc::PROT_EXEC);
+    is_needed.then(|| upkeep::granting(libc::PROT_EXEC, protected_by(call), || call.make_by_libc()))
+}
+
+/// Whether the system calls of a rank's file must be seen for that. No unknown file runs, and none on the list generates code so.
+pub fn may_generate(file: &image::Object) -> bool {
+    !is_only_rank() && !policy().trusts_generated() && runtime::privately(|| files::is_users(file))
+}
+
+fn may_add_code(call: SystemCall) -> bool {
+    let has = |flag| call.arguments[2] as c_int & flag != 0;
+    match call.number {
+        libc::SYS_mmap | libc::SYS_mprotect | libc::SYS_pkey_mprotect => has(libc::PROT_EXEC),
+        libc::SYS_shmat => has(libc::SHM_EXEC),
+        _ => false,
+    }
+}
+
+/// The addresses whose protection such a call changes, if they were mapped before.
+fn protected_by(call: SystemCall) -> Range<usize> {
+    let [start, length, ..] = call.arguments;
+    let protects = [libc::SYS_mprotect, libc::SYS_pkey_mprotect].contains(&call.number);
+    if protects { start..start.saturating_add(length) } else { 0..0 }
 }
 
 /// Refuses a rank that has just loaded unknown code, whose constructors no gate could stop. It had `old` files, and asked for that at `root`.
@@ -168,16 +223,12 @@ pub fn before_system_call(call: SystemCall) {
 
 /// Has `make` make a thread's system call, and closes what that may have made executable.
 pub fn around_system_call(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Emulated {
-    let has = |flag| call.arguments[2] as c_int & flag != 0;
-    let may_add_code = match call.number {
-        libc::SYS_mmap | libc::SYS_mprotect | libc::SYS_pkey_mprotect => has(libc::PROT_EXEC),
-        libc::SYS_shmat => has(libc::SHM_EXEC),
-        _ => false,
-    };
-    if !may_add_code || !in_program() || is_child() {
+    if !may_add_code(call) || !in_program() || is_child() {
         return make(call);
-    } else if [libc::SYS_mprotect, libc::SYS_pkey_mprotect].contains(&call.number) {
-        generated::note_protection(call.arguments[0]..call.arguments[0].saturating_add(call.arguments[1]));
+    } else if let protected = protected_by(call)
+        && !protected.is_empty()
+    {
+        generated::note_protection(protected);
     }
     if strict::is_complete() {
         return make(call);
@@ -251,7 +302,12 @@ fn may_call() -> bool {
 }
 
 /// Whether a file is only being made to run its destructors, as even one that was never used is. `caller` gives the return address.
+/// The loader calls constructors too, which may run only while the regions are closed.
 fn is_taken_down_by(caller: impl FnOnce() -> usize) -> bool {
     let is_loaders = |caller| runtime::privately(image::loaders_code).contains(&caller);
-    if IS_EXITING.get() { !files::is_marked_at(caller()) } else { !ACTIVE.get() && is_loaders(caller()) }
+    if IS_EXITING.get() {
+        !files::is_marked_at(caller())
+    } else {
+        !ACTIVE.get() && !loading::is_released() && is_loaders(caller())
+    }
 }

@@ -46,7 +46,7 @@ pub(super) fn recover(info: &siginfo_t, context: &mut ucontext_t) -> bool {
 pub(super) fn run(context: &mut ucontext_t) -> Ending {
     let mask = block_all_but_traps();
     HAS_DRIVER.set(true);
-    let mut driver = unnoticed(|| runtime().driver.lock().expect("a panic in the runtime aborts"));
+    let mut driver = unnoticed(|| super::closure::take(&runtime().driver));
     let ending = match driver.for_windows() {
         Some((worker, memory, stretches)) => {
             let (windows, access) = worker.windows();
