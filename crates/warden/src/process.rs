@@ -102,28 +102,45 @@ struct Area {
 }
 
 impl Area {
-    /// All of a process's, but for the page of old system calls, which is outside its address space.
     fn all_of(pid: u32) -> io::Result<Vec<Self>> {
-        let parse = |bytes: &[u8]| {
-            let line = String::from_utf8_lossy(bytes);
-            let path = bytes.splitn(6, |&byte| byte == b' ').nth(5).unwrap_or_default().trim_ascii_start();
-            let fields: Vec<&str> = line.splitn(6, ' ').map(str::trim).collect();
-            let number = |text: &str| usize::from_str_radix(text, 16).map_err(io::Error::other);
-            let (start, end) = fields[0].split_once('-').ok_or(io::ErrorKind::InvalidData)?;
-            let (access, name) = (fields[1].into(), fields.get(5).copied().unwrap_or_default().into());
-            let (range, file) = (number(start)?..number(end)?, fields[3..5].join(" "));
-            Ok(Self {
-                range,
-                access,
-                offset: number(fields[2])?,
-                file,
-                name,
-                path: OsStr::from_bytes(path).into(),
-            })
-        };
-        let maps = fs::read(format!("/proc/{pid}/maps"))?;
+        Self::some_of(pid, |_| true)
+    }
+
+    /// Those of a process's that are `wanted`, but for the page of old system calls, which is outside its address space.
+    /// A worker that writes scattered pages of shared memory has tens of thousands.
+    fn some_of(pid: u32, wanted: impl Fn(&Range<usize>) -> bool) -> io::Result<Vec<Self>> {
+        let (maps, mut areas) = (fs::read(format!("/proc/{pid}/maps"))?, Vec::new());
         let lines = maps.split(|&byte| byte == b'\n');
-        lines.filter(|line| !line.is_empty() && !line.ends_with(b"[vsyscall]")).map(parse).collect()
+        for line in lines.filter(|line| !line.is_empty() && !line.ends_with(b"[vsyscall]")) {
+            let mut numbers = line.split(|byte| b"- ".contains(byte)).map(hexadecimal);
+            let mut next = || numbers.next().ok_or(io::ErrorKind::InvalidData)?;
+            let range = next()?..next()?;
+            if wanted(&range) {
+                areas.push(Self::parse(range, line)?);
+            }
+        }
+        Ok(areas)
+    }
+
+    fn parse(range: Range<usize>, bytes: &[u8]) -> io::Result<Self> {
+        let line = String::from_utf8_lossy(bytes);
+        let path = bytes.splitn(6, |&byte| byte == b' ').nth(5).unwrap_or_default().trim_ascii_start();
+        let fields: Vec<&str> = line.splitn(6, ' ').map(str::trim).collect();
+        Ok(Self {
+            range,
+            access: fields[1].into(),
+            offset: hexadecimal(fields[2].as_bytes())?,
+            file: fields[3..5].join(" "),
+            name: fields.get(5).copied().unwrap_or_default().into(),
+            path: OsStr::from_bytes(path).into(),
+        })
+    }
+
+    /// Whether its file still has the name under which it was listed. To ask for that one area is far quicker, where it is allowed.
+    fn has_kept_name(&self, pid: u32) -> io::Result<bool> {
+        let link = format!("/proc/{pid}/map_files/{:x}-{:x}", self.range.start, self.range.end);
+        Ok(fs::read_link(link).is_ok_and(|path| path.as_os_str() == self.path)
+            || Self::some_of(pid, |range| *range == self.range)?.iter().any(|it| it.name == self.name))
     }
 
     fn is_kernels(&self) -> bool {
@@ -175,7 +192,7 @@ impl Area {
             Some(_) if is_replaced => false,
             None if is_replaced => self.has_bytes_of(path, pid, part, memory)?,
             // It may have been replaced since the areas were listed.
-            _ => Self::all_of(pid)?.iter().any(|it| it.range == self.range && it.name == self.name),
+            _ => self.has_kept_name(pid)?,
         };
         if is_same {
             mapped.insert(key, hash);
@@ -249,6 +266,10 @@ impl Area {
     }
 }
 
+fn hexadecimal(digits: &[u8]) -> io::Result<usize> {
+    usize::from_str_radix(str::from_utf8(digits).map_err(io::Error::other)?, 16).map_err(io::Error::other)
+}
+
 /// Where a process has its vDSO, and the data of that.
 pub fn kernels_ranges(pid: u32) -> io::Result<Vec<Range<usize>>> {
     Ok(Area::all_of(pid)?.into_iter().filter(Area::is_kernels).map(|area| area.range).collect())
@@ -263,7 +284,7 @@ pub fn code_of(pid: u32) -> io::Result<Vec<OsString>> {
 /// The files that a worker has mapped for reading, and would map again after going back.
 pub fn viewed_files(pid: u32) -> BTreeSet<PathBuf> {
     // A process that cannot be looked into cannot be saved either.
-    let views = Area::all_of(pid).into_iter().flatten().filter(|area| VIEWS.contains(&area.range.start));
+    let views = Area::some_of(pid, |range| VIEWS.contains(&range.start)).into_iter().flatten();
     views.map(|area| PathBuf::from(area.path)).filter(|path| path.is_file() && !is_systems(path)).collect()
 }
 
@@ -278,7 +299,9 @@ pub fn read(
 ) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{pid}/{name}"));
     let (pagemap, memory, mut mappings) = (open("pagemap")?, open("mem")?, Vec::new());
-    for area in Area::all_of(pid)? {
+    let is_shared =
+        |area: &Range<usize>| shared.iter().any(|it| it.start <= area.start && area.end <= it.end);
+    for area in Area::some_of(pid, |area| !is_shared(area))? {
         let (access, name) = (&area.access, &area.name);
         for range in outside(area.range.clone(), shared) {
             if name.starts_with(NODES_FILES) {
