@@ -225,6 +225,15 @@ pub(super) fn draft_of(deals: &[Deal], reports: &[Report], least: usize) -> Opti
     drafts.iter().any(|draft| draft.values().map(PageMap::len).sum::<usize>() >= least).then_some(drafts)
 }
 
+/// The most pages that a checkpoint would have one member publish or read. A page that many are writing costs each of them.
+pub(super) fn heaviest_load(reports: &[Report]) -> usize {
+    let mut loads: Masters = (0..).map(Machine).zip(reports.iter().map(|it| it.open.clone())).collect();
+    for (machine, pages) in reports.iter().flat_map(|it| &it.masters) {
+        loads.entry(*machine).or_default().add(pages.blocks());
+    }
+    loads.values().map(PageMap::len).max().unwrap_or(0)
+}
+
 /// All the pages of some deals.
 pub(super) fn pages_of(deals: &[Deal]) -> PageMap {
     let mut all = PageMap::default();
@@ -264,6 +273,16 @@ mod tests {
             deal_pages(&[main, home], 0, 2),
             [[(0, pages(&[1, 3]))].into(), [(1, pages(&[2]))].into()]
         );
+    }
+
+    #[test]
+    fn a_members_load_has_the_pages_that_it_is_writing_wherever_their_master_copies_are() {
+        let member = |place: u16| Report {
+            open: (0..6).map(Page).collect(),
+            masters: [(Machine(place), (0..4).map(|it| Page(it + 4 * u64::from(place))).collect())].into(),
+            ..Report::default()
+        };
+        assert_eq!([heaviest_load(&[member(0)]), heaviest_load(&[member(0), member(1)])], [6, 8]);
     }
 
     #[test]

@@ -15,7 +15,7 @@ mod output;
 mod regroup;
 mod salvage;
 
-use super::cut::{deal_pages, draft_of, is_consistent, pages_of};
+use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent, pages_of};
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::job::{Ending, Mode};
 use lockclock_memory::PAGE_SIZE;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tracing::{debug, info};
@@ -392,12 +392,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// What the first checkpoint would cost now.
     async fn guess_cost(&self) -> Result<Duration, Over> {
-        let mut pages = BTreeMap::<_, usize>::new();
-        let reports = self.ask(Order::Weigh).await?.unwrap_or_default();
-        for (machine, masters) in reports.into_iter().flat_map(|it| it.masters) {
-            *pages.entry(machine).or_default() += masters.len();
-        }
-        let bytes = pages.into_values().max().unwrap_or(0) * PAGE_SIZE;
+        let bytes = heaviest_load(&self.ask(Order::Weigh).await?.unwrap_or_default()) * PAGE_SIZE;
         Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
     }
 
