@@ -466,9 +466,13 @@ impl Agreement {
         nominations.all(|it| it == Some(first)).then_some(first.spare)
     }
 
-    /// Whether all who can be heard know of the job's end.
+    /// Whether all who can be heard, and will beat to this warden again, know of the job's end. Others have only opened a connection
+    /// with a beat, or sent it while the job was forming.
     pub fn is_end_known(&self, now: Duration) -> bool {
-        self.recent(now).all(|beat| beat.ending.is_some())
+        let goes_on = |beat: &&Beat| {
+            self.audience.wants_answer(beat.from.machine) || beat.wants_answer && beat.name == self.own.name
+        };
+        self.recent(now).filter(goes_on).all(|beat| beat.ending.is_some())
     }
 
     /// Does what is due.
@@ -790,5 +794,29 @@ mod tests {
         pass(1, 0, later);
         pass(0, 1, later);
         assert!(wardens[1].current().is_some() && wardens[1].lapses.is_healing(later));
+    }
+
+    #[test]
+    fn at_the_end_a_warden_waits_only_for_those_with_whom_it_exchanges_beats() {
+        let (timeout, now) = (Duration::from_secs(1), Duration::ZERO);
+        let mut wardens = [0, 1, 2].map(|machine| {
+            Agreement::new(Peer { machine, ..Peer::default() }, Ranking::new(3, 1), 2, timeout)
+        });
+        let pass = |wardens: &mut [Agreement; 3], pairs: &[(usize, usize)]| {
+            for &(from, to) in pairs {
+                let beat = wardens[from].opening_for(to as u16, true, now);
+                wardens[to].handle_beat(beat, now);
+            }
+            wardens.each_ref().map(|it| it.is_end_known(now))
+        };
+        // Only the first is a monitor. The last two beats open a connection for a share.
+        let forming = [(0, 1), (0, 2), (1, 0), (2, 0), (0, 1), (0, 2), (1, 2), (2, 1)];
+        assert_eq!(pass(&mut wardens, &forming), [false; 3]);
+        // The same from one that took its receiver for a monitor, before it had heard of the job.
+        let early = Beat { name: None, wants_answer: true, ..wardens[2].opening_for(1, false, now) };
+        wardens[1].handle_beat(early, now);
+        wardens[0].end(Ending { status: 0, reason: None });
+        assert_eq!(pass(&mut wardens, &[(0, 1), (1, 0)]), [false, true, false]);
+        assert_eq!(pass(&mut wardens, &[(0, 2), (2, 0)]), [true; 3]);
     }
 }
