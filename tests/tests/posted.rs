@@ -88,6 +88,21 @@ fn an_update_that_is_awaited_takes_effect_after_its_threads_writes() {
 }
 
 #[test]
+fn a_master_that_polls_in_any_way_does_not_wait_for_the_longest_delay() {
+    are_right("", &MODES[..1], &["watched_plainly", "watched_word_by_word", "watched_in_sections"]);
+}
+
+/// Each would have all other threads fetch their stale pages again. A job that outlasts the longest delay must apply them.
+#[test]
+fn counts_that_nobody_watches_interrupt_no_straggler() {
+    const LONGEST_DELAY_S: f64 = 64.0;
+    let sandbox = Sandbox::new();
+    let report = report_of_story(&sandbox, &compile(&sandbox, "posted_stories.c", ""), "unwatched");
+    let interrupts = report["counters"]["interrupts_sent"].as_u64().unwrap();
+    assert!(interrupts == 0 || report["elapsed_s"].as_f64().unwrap() >= LONGEST_DELAY_S, "{interrupts}");
+}
+
+#[test]
 fn no_update_is_lost_beside_real_sections_outsiders_and_other_teams() {
     are_right("", &MODES, &["mixed_sections", "outsider", "nested"]);
 }
@@ -103,17 +118,20 @@ fn an_image_is_stacked_in_slices_and_in_shadows() {
     are_right("-O3 -ffast-math", &MODES[..1], &["image"]);
 }
 
-/// Gives how many sections the job has had under locks.
 #[track_caller]
-fn sections_of_story(sandbox: &Sandbox, program: &Path, story: &str) -> u64 {
+fn report_of_story(sandbox: &Sandbox, program: &Path, story: &str) -> serde_json::Value {
     assert_eq!(
         output(sandbox, Some("--run-ahead --report report.json"), program, story),
         "right\n",
         "{story}"
     );
-    let report: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap();
-    report["sections"].as_u64().unwrap()
+    serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap()
+}
+
+/// Gives how many sections the job has had under locks.
+#[track_caller]
+fn sections_of_story(sandbox: &Sandbox, program: &Path, story: &str) -> u64 {
+    report_of_story(sandbox, program, story)["sections"].as_u64().unwrap()
 }
 
 /// Under its lock each would be 72 sections.

@@ -9,7 +9,7 @@
 #define ME omp_get_thread_num()
 #define TEAM omp_get_max_threads()
 
-enum { PIXELS = 300000 };
+enum { PIXELS = 300000, LONGEST_WAIT = 64, WIDE_BYTES = LONGEST_WAIT << 20 };
 
 static long counter, words[MOST_THREADS];
 
@@ -56,6 +56,66 @@ static void awaited(void) {
         }
     }
 }
+
+/* Writes all over so much memory that the thread's updates may wait for `LONGEST_WAIT` seconds. */
+static void scatter(char *wide) {
+    for (long at = ME; at < WIDE_BYTES; at += 128 << 10) wide[at] = 1;
+    __asm__ volatile("" ::"r"(wide) : "memory");
+}
+
+/* The others wait for a straggler with their counts, at which nobody looks. */
+static void unwatched(void) {
+    char *wide = calloc(WIDE_BYTES, 1);
+#pragma omp parallel
+    if (ME == 1) {
+        sleep(7);
+    } else {
+        scatter(wide);
+#pragma omp critical
+        counter++;
+    }
+    CHECK(counter == TEAM - 1);
+}
+
+static long peek_asleep(void) {
+    usleep(20000);
+    return peek(&counter);
+}
+
+static long load_all_asleep(void) {
+    long sum = 0;
+    usleep(20000);
+    for (int thread = 0; thread < TEAM; thread++) sum += load(&words[thread]);
+    return sum;
+}
+
+static long peek_in_section(void) {
+    long seen;
+#pragma omp critical
+    seen = peek(&counter);
+    return seen;
+}
+
+/* They wait for the master, who waits for their counts, and not by loading one word atomically. */
+static void watch(long (*look)(void)) {
+    char *wide = calloc(WIDE_BYTES, 1);
+#pragma omp parallel
+    if (ME) {
+        scatter(wide);
+        ATOMIC words[ME]++;
+#pragma omp critical
+        counter++;
+    } else {
+        double start = omp_get_wtime();
+        sleep(1);
+        while (look() < TEAM - 1) continue;
+        CHECK(omp_get_wtime() - start < LONGEST_WAIT);
+    }
+}
+
+static void watched_plainly(void) { watch(peek_asleep); }
+static void watched_word_by_word(void) { watch(load_all_asleep); }
+static void watched_in_sections(void) { watch(peek_in_section); }
 
 static void freed(void) {
     long *kept[MOST_THREADS];
@@ -202,7 +262,8 @@ static void image_until_told(void) {
 int main(int count, char **arguments) {
 #define STORY(name) if (!strcmp(arguments[1], #name)) name(), puts("right")
     STORY(own_words); STORY(awaited); STORY(freed); STORY(mixed_sections); STORY(outsider); STORY(nested); STORY(handlers);
-    STORY(handlers_in_sections); STORY(image); STORY(image_until_told);
+    STORY(handlers_in_sections); STORY(image); STORY(image_until_told); STORY(unwatched); STORY(watched_plainly);
+    STORY(watched_word_by_word); STORY(watched_in_sections);
 }
 
 #ifdef FLUSHES

@@ -170,6 +170,7 @@ pub fn note_atomic_load() {
 /// critical sections should not have to publish them.
 pub fn rest() {
     if !is_alone() && IS_POLLING.replace(true) {
+        posted::note_poller();
         pass_on_stores();
     }
     refresh();
@@ -247,6 +248,7 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     }
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         posted::settle_in_order();
+        posted::note_poller();
         pass_on_stores();
         refresh();
         IS_POLLING.set(true);

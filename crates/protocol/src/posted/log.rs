@@ -109,9 +109,14 @@ impl Log {
         self.batches.iter().flat_map(|batch| &batch.pages).flat_map(ranges_of).collect()
     }
 
+    /// The names of its sections.
+    pub fn names(&self) -> impl Iterator<Item = LockId> {
+        self.batches.iter().filter_map(|batch| batch.name)
+    }
+
     /// Whether it has no section of another name.
     pub fn has_only(&self, name: LockId) -> bool {
-        self.batches.iter().all(|batch| batch.name.is_none_or(|its| its == name))
+        self.names().all(|its| its == name)
     }
 
     /// Whether it has some for any of these.

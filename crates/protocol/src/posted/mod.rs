@@ -15,7 +15,7 @@
 //!    looks at what another has done: a synchronisation, an atomic access, a system call or a `free` of the memory.
 //! 4. *Its own thread sees it at once.* The worker [withholds](crate::worker::Worker::withhold) the page. A load is shown the page with
 //!    the log on top, and a store has the log settled first.
-//! 5. *It takes effect in a bounded time.* A thread that computes settles when its timer says so. One that waits at a barrier takes
+//! 5. *It takes effect in a bounded time.* A thread that computes settles once its [`Delay`] is over. One that waits at a barrier takes
 //!    its arrival back to do that, since a member that polls for the update would never come there.
 //! 6. *A section keeps its exclusion.* See [`Names`], and [`Arbiter`] for one that loads shared memory.
 //!
@@ -23,6 +23,7 @@
 #![expect(async_fn_in_trait, reason = "a thread's futures never leave it")]
 
 mod arbiter;
+mod delay;
 mod guard;
 mod log;
 mod names;
@@ -32,6 +33,7 @@ mod settling;
 mod team;
 
 pub use arbiter::{Arbiter, Backlog, COUNTERS, Edition, Extent, Footprint, Permit, Phase, Wait};
+pub use delay::Delay;
 pub use guard::Guard;
 pub use log::Log;
 pub use names::Names;

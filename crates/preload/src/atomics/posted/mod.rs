@@ -8,7 +8,7 @@ mod pen;
 mod reading;
 pub mod sections;
 
-pub use notices::{begin_first_section, commons};
+pub use notices::{begin_first_section, commons, note_poller};
 pub use own_thread::{OwnThread, rounding, run};
 pub use pen::__lockclock_post_quickly;
 
@@ -20,15 +20,12 @@ use lockclock::runtime::{self, Deadline, withheld};
 use lockclock_marking::note;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::call::{Access, Call};
-use lockclock_protocol::posted::{self, Log, Update};
+use lockclock_protocol::posted::{self, Delay, Log, Update};
 use lockclock_protocol::{Limits, LockId};
 use lockclock_sys::clock;
 use std::ffi::CStr;
 use std::time::Duration;
 
-/// No update waits longer, though no thread seems to be polling for it. But to settle publishes all that the thread has written, so one
-/// that has written much has its [rest](ticks::least_rest) too.
-const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// A log that its own thread's accesses end sooner than this has not paid.
 const SHORT_LIFE: Duration = Duration::from_millis(10);
 /// After so many of those, a thread posts no atomics until its team's next barrier. They are then made in [runs].
@@ -50,8 +47,7 @@ struct State {
     section: Log,
     /// Whether the pen's updates are that one's.
     is_pen_sections: bool,
-    /// When its first update was posted.
-    begun: Duration,
+    delay: Delay,
     short_lives: u8,
 }
 
@@ -59,7 +55,7 @@ impl Default for State {
     fn default() -> Self {
         let limits = runtime::welcome().job.limits;
         let (log, section) = (Log::new(limits), Log::new(Limits { posted_bytes: usize::MAX, ..limits }));
-        Self { log, section, is_pen_sections: false, begun: Duration::ZERO, short_lives: 0 }
+        Self { log, section, is_pen_sections: false, delay: Delay::default(), short_lives: 0 }
     }
 }
 
@@ -208,7 +204,7 @@ fn withhold(page: Page, stack: usize) -> bool {
 
 fn note_log() {
     if !HAS_LOG.replace(true) {
-        with_state(|state| state.begun = clock::now());
+        with_state(|state| state.delay = Delay::new(clock::now()));
     }
 }
 
@@ -229,18 +225,30 @@ pub fn return_log(log: Log) {
 
 /// To be told of each barrier of the thread's team, after which it has another chance to make its logs pay.
 pub fn before_barrier() {
+    if has_log() {
+        note_rest();
+    }
     with_state(|state| state.short_lives = state.short_lives.min(MOST_SHORT_LIVES - 1));
 }
 
 /// Whether the log, which [`take_log`] has given, must be applied without waiting for a barrier.
 pub fn is_due(log: &Log) -> bool {
-    has_waited_enough(log, with_state(|state| state.begun), &notices::polled_words())
+    has_waited_enough()
+        || notices::polled_words().iter().any(|&word| log.updates(word))
+        || log.names().any(notices::is_taken)
 }
 
-fn has_waited_enough(log: &Log, begun: Duration, polled: &[Address]) -> bool {
-    // The clock is another machine's if the job has gone back.
-    let waited = clock::now().abs_diff(begun);
-    waited >= LONGEST_DELAY && waited >= ticks::least_rest() || polled.iter().any(|&word| log.updates(word))
+/// Tells the log's delay how much the thread has written, and gives it.
+fn note_rest() -> Delay {
+    let rest = ticks::least_rest();
+    with_state(|state| {
+        state.delay.note_rest(rest);
+        state.delay
+    })
+}
+
+fn has_waited_enough() -> bool {
+    note_rest().is_over(clock::now(), runtime::welcome().job.places(), notices::has_poller())
 }
 
 /// Applies the log, if the caller is the program's thread and has one. That calls no service.
@@ -273,7 +281,7 @@ pub fn settle_in_order() {
 
 fn note_short_life() {
     with_state(|state| {
-        let is_short = clock::now().saturating_sub(state.begun) < SHORT_LIFE;
+        let is_short = state.delay.age(clock::now()) < SHORT_LIFE;
         state.short_lives = if is_short { state.short_lives.saturating_add(1) } else { 0 };
     });
 }
@@ -309,7 +317,10 @@ pub fn tick() {
     notices::ask_for_sample();
     if has_log() {
         let polled = notices::polled_words();
-        if with_state(|state| has_waited_enough(&state.log, state.begun, &polled)) {
+        let (is_polled, names) = with_state(|State { log, .. }| {
+            (polled.iter().any(|&word| log.updates(word)), Vec::from_iter(log.names()))
+        });
+        if has_waited_enough() || is_polled || names.into_iter().any(notices::is_taken) {
             settle_in_order();
         }
     }

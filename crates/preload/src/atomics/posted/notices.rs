@@ -1,11 +1,13 @@
 //! What threads tell each other so that updates are not posted: the locks that are taken in earnest, and the words that are polled.
 //!
 //! Only speed depends on the second. A thread that polls a word would wait long for each posted update, so it lists that word.
+//! One that polls in another way can only say that it does.
 
 use super::own_thread::{OwnThread, run};
 use crate::atomics::{self, off_shared_stack, runs};
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Flag, Solo};
+use crate::base::single_thread;
 use crate::synchronisation;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -24,6 +26,7 @@ const SAMPLES_KEPT: usize = 4;
 struct Notices {
     names: [u8; Names::BYTES],
     polled: List<Address, MOST_POLLED>,
+    has_poller: bool,
     counters: Counters,
 }
 
@@ -76,6 +79,25 @@ pub(super) fn polled_words() -> List<Address, MOST_POLLED> {
 /// Whether a word is polled, and whether any of its page is.
 pub(super) fn polled(word: Address) -> (bool, bool) {
     NOTICES.glance_at(|it| (it.polled.contains(&word), it.polled.iter().any(|it| it.page() == word.page())))
+}
+
+/// Whether any thread has ever been found polling, for whatever it was.
+pub(super) fn has_poller() -> bool {
+    NOTICES.glance_at(|notices| notices.has_poller)
+}
+
+/// For a thread that has been found so, and is about to pass on its stores.
+pub fn note_poller() {
+    let may_store = || {
+        !single_thread::is_single()
+            && !runtime::in_handler()
+            && !runtime::ordering::has_begun()
+            && runtime::inspect(|worker| worker.held().next().is_none())
+    };
+    if runs::have_one_lock() && atomics::is_worker() && may_store() && !has_poller() {
+        // SAFETY: it is the runtime's own byte, and all store the same value.
+        unsafe { (&raw mut (*NOTICES.pointer()).has_poller).write_volatile(true) };
+    }
 }
 
 pub(super) fn ask_for_sample() {
