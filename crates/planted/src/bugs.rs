@@ -130,6 +130,8 @@ pub enum Bug {
     WindowOutlastsAcquire,
     /// A window stays open through a barrier on a seat.
     WindowOutlastsBarrier,
+    /// A worker keeps its bias, and so its window, though its node has had a notice for that page.
+    WindowOutlastsNotice,
     /// A checkpoint is not told of a page that has been written only in windows.
     WindowStoreUntallied,
     /// An inner section's window has bytes of an outer one, so a store of their own values goes unseen.

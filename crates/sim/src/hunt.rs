@@ -240,6 +240,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::WindowLacksOwnBytes,
     Bug::WindowOutlastsAcquire,
     Bug::WindowOutlastsBarrier,
+    Bug::WindowOutlastsNotice,
     Bug::WindowShowsOuterBytes,
     Bug::WindowStoreUntallied,
 ];

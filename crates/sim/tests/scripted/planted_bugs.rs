@@ -238,5 +238,6 @@ catches! {
     window_lacks_own_bytes: WindowLacksOwnBytes by a_window_that_is_opened_again_has_the_sections_own_stores saying "wrong byte",
     window_outlasts_acquire: WindowOutlastsAcquire by a_window_does_not_outlast_an_acquire saying "wrong byte",
     window_outlasts_barrier: WindowOutlastsBarrier by nor_a_barrier saying "wrong byte",
+    window_outlasts_notice: WindowOutlastsNotice by but_not_once_another_node_has_published_there saying "wrong byte",
     window_store_untallied: WindowStoreUntallied by a_checkpoint_has_what_was_stored_in_windows,
 }

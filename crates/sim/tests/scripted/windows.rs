@@ -34,6 +34,20 @@ fn packed(regime: Regime) -> Story {
     story
 }
 
+/// Likewise with two ranks on each node, of which the first node's have had no turn.
+fn packed_in_pairs() -> Story {
+    let mut story = Story::with(4, 8, |setup| {
+        setup.job.workers_per_node = 2.try_into().expect("it is not zero");
+        (setup.job.consistency, setup.job.regime, setup.mortal) =
+            (Consistency::Release, Regime::RunAhead, false);
+    });
+    for turn in 0..12 * ROWS {
+        story.writes(2 + (turn / ROWS % 3) as u32 * 2, lock(turn % ROWS), word(turn % ROWS), turn + 1);
+        story.settle();
+    }
+    story
+}
+
 /// Runs a part of a story, in which no page may be breached.
 fn within_windows<T>(story: &mut Story, part: impl FnOnce(&mut Story) -> T) -> T {
     let before = story.total(|it| it.breaches + it.loose_releases);
@@ -88,15 +102,7 @@ pub fn a_window_does_not_outlast_an_acquire() {
 /// The second meeting is on a seat, where the node says nothing.
 #[test]
 pub fn nor_a_barrier() {
-    let mut story = Story::with(4, 8, |setup| {
-        setup.job.workers_per_node = 2.try_into().expect("it is not zero");
-        (setup.job.consistency, setup.job.regime, setup.mortal) =
-            (Consistency::Release, Regime::RunAhead, false);
-    });
-    for turn in 0..12 * ROWS {
-        story.writes(2 + (turn / ROWS % 3) as u32 * 2, lock(turn % ROWS), word(turn % ROWS), turn + 1);
-        story.settle();
-    }
+    let mut story = packed_in_pairs();
     story.seat(&[0, 1]);
     assert_eq!(within_windows(&mut story, |story| story.gets(0, KEY)), 0);
     story.sets(1, KEY, 5);
@@ -117,6 +123,51 @@ fn a_biased_lock_keeps_its_window() {
     within_windows(&mut story, |story| story.does(1, count));
     assert_eq!(story.total(|it| it.faults), faults);
     assert_eq!(story.reads(2, lock(1), word(1)), 119);
+}
+
+fn publishes(story: &mut Story, worker: u32) {
+    story.does(worker, async |t| t.just(Call::Publish).await);
+}
+
+/// Worker 0 has a bias on its lock, and a window that takes in [`KEY`].
+fn biased_with_a_window() -> Story {
+    let mut story = packed_in_pairs();
+    // A debt's payment would bring a notice of its own.
+    [2, 4, 6].into_iter().for_each(|worker| publishes(&mut story, worker));
+    story.does(0, async |t| {
+        for value in 100..120 {
+            write(&t, lock(1), word(1), value).await;
+        }
+    });
+    assert_eq!(within_windows(&mut story, |story| story.reads(0, lock(1), KEY)), 0);
+    story
+}
+
+#[test]
+pub fn but_not_once_another_node_has_published_there() {
+    let mut story = biased_with_a_window();
+    story.sets(2, KEY, 5);
+    publishes(&mut story, 2);
+    assert_eq!(story.reads(0, lock(1), KEY), 5);
+}
+
+/// The neighbour has just let all the other locks go, so it may have the whole page without a breach.
+#[test]
+pub fn or_its_own_node_has() {
+    let mut story = biased_with_a_window();
+    within_windows(&mut story, |story| {
+        story.does(1, async |t| {
+            for row in [0, 2, 3] {
+                t.lock(lock(row)).await;
+            }
+            for row in [0, 2, 3] {
+                t.unlock(lock(row)).await;
+            }
+            t.set(KEY, 5).await;
+            t.just(Call::Publish).await;
+        })
+    });
+    assert_eq!(story.reads(0, lock(1), KEY), 5);
 }
 
 #[test]
