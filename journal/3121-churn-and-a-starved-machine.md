@@ -4,3 +4,20 @@
 
 1. With one starved machine, is a job back to 80% of its speed within a minute? Emulated machines cannot say: they share a kernel, so none is ever drained, and those that take its threads have cores to spare. It needs 20 real ones.
 2. Does a job keep 80% for ten minutes while a tenth of its machines are replaced every minute? Emulated machines can answer that.
+
+## A starved machine
+
+`ticker 80 32`, with no option, on 20 virtual machines of four cores (`4c648d84`, the `quick` profile). It has three barriers in each step, so it goes at its slowest machine's pace. After 35 s, spinning processes were started on one machine.
+The hosts starved others by themselves: up to four machines had 20 to 45% of their time stolen, and the undisturbed speed wandered between 9 and 20 steps a second. Every answer was right.
+
+| Spinners | Steps a second before | Starved | Named after | Drained after | Stall | Back at 80% after |
+|---|---|---|---|---|---|---|
+| 16 | 13 to 20 | 6.5 | **never** | **never** | | **not in 85 s** |
+| 64 | 12 | 1.4 | 15 s | 23 s | 20 s | 55 s |
+| 16 | 16 | 5.5 | 17 s | 27 s | 5.6 s | 45 s |
+
+**The aim is met in two runs of three.** A fourth, of 22 s, was only for looking at the scheduler's counts. In it, and in the last run above, the job had already begun to drain four and two machines that their hosts starved.
+After the last run's drains, 17 machines made 20 to 26 steps a second, more than the 20 ever had.
+
+Why the first run named nobody was not found, since a job does not log its machines' paces. We suspect [the test of whether the others wait](2961-who-waits-for-a-straggler.md). These workers run for 3% of their time, and the sound machines' share of that includes the cost of waking, which a busy machine is spared.
+The rule was not changed on a guess.
