@@ -90,6 +90,14 @@ fn rows_that_lie_among_each_other_go_to_one_node_only() {
     assert!((FILLED_BYTES / 2..4 * FILLED_BYTES).contains(&published), "{published}");
 }
 
+/// Granted one by one, the 16,000 rows take about 6,800 faults.
+#[test]
+fn narrow_rows_that_are_written_again_are_granted_many_at_a_time() {
+    let report = Constructs::new("rows_again.c", &[]).count(2, 1, &[]).report;
+    let faults = report["counters"]["faults"].as_u64().unwrap();
+    assert!(faults < 3000, "{faults}");
+}
+
 #[test]
 fn a_field_that_main_has_cleared_once_does_not_go_to_main_at_every_step() {
     let program = Constructs::new("cleared_field.c", &[]);

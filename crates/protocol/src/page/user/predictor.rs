@@ -52,6 +52,8 @@ pub(super) struct Forecast {
     pub is_lone: bool,
     /// The rows are so narrow that their pages are mostly other workers'.
     pub is_narrow: bool,
+    /// The worker is going over such rows again, and some may have become stale.
+    pub is_repeated: bool,
     /// The pages to bring only if they are blank.
     pub probe: Option<Range<Page>>,
     /// The fault is on such a page.
@@ -71,6 +73,7 @@ impl Forecast {
             expected: None,
             is_lone: false,
             is_narrow: false,
+            is_repeated: false,
             probe: None,
             is_blank: false,
             is_long: false,
@@ -194,6 +197,10 @@ impl Sweep {
         (is_known || self.leads_to(row) && row >= 0 && offset < widest).then_some((row, offset))
     }
 
+    fn fits(&self, byte: i64, run: Run) -> bool {
+        self.stride.abs() > run.length as i64 * PAGE && self.locate(byte).is_some()
+    }
+
     /// Takes in a fault, unless its row has grown so much that it must be an array of its own.
     fn follow(&mut self, byte: i64, run: Run, limits: &Limits) -> Option<Forecast> {
         let (row, mut offset) = self.locate(byte)?;
@@ -256,11 +263,27 @@ impl Predictor {
     /// Takes in a fault, and gives a forecast if it is part of a sweep.
     pub fn follow(&mut self, Address(byte): Address, run: Run, limits: &Limits) -> Option<Forecast> {
         let byte = byte as i64;
-        let fits = |it: &Sweep| it.stride.abs() > run.length as i64 * PAGE && it.locate(byte).is_some();
-        let mut sweep = match self.sweeps.iter().position(fits) {
+        let sweep = match self.sweeps.iter().position(|it| it.fits(byte, run)) {
             Some(index) => self.sweeps.remove(index)?,
             None => self.begin_sweep(byte, run)?,
         };
+        self.go_on(sweep, byte, run, limits)
+    }
+
+    /// The same for a fault on a page that the worker has had, and that is still here. Only a known sweep of many narrow rows takes that
+    /// in, since no run leads from one of those to the next.
+    pub fn follow_again(&mut self, Address(byte): Address, run: Run, limits: &Limits) -> Option<Forecast> {
+        let fits = |it: &Sweep| it.width < NARROW && it.rows > MOST_ARRAYS && it.fits(byte as i64, run);
+        let sweep = self.sweeps.remove(self.sweeps.iter().position(fits)?)?;
+        // Rows that are written again may be claimed, as they would be one by one.
+        self.go_on(sweep, byte as i64, run, limits).map(|it| Forecast {
+            is_narrow: false,
+            is_repeated: true,
+            ..it
+        })
+    }
+
+    fn go_on(&mut self, mut sweep: Sweep, byte: i64, run: Run, limits: &Limits) -> Option<Forecast> {
         let forecast = sweep.follow(byte, run, limits)?;
         self.sweeps.push_front(sweep);
         self.sweeps.truncate(REMEMBERED);
