@@ -51,6 +51,14 @@ fn a_signal_that_comes_in_mains_pause_goes_to_no_other_thread() {
 }
 
 #[test]
+fn one_that_main_has_blocked_is_taken_while_each_checkpoint_waits_for_main_in_vain() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/blocked_alarm.c", &[]);
+    let options = "--nodes 3 --on-failure restart --checkpoint-every 1ms --failure-timeout 1h";
+    assert_eq!(sandbox.run(&format!("run {options} -- ./blocked_alarm")).success(), "rung\n");
+}
+
+#[test]
 fn a_thread_that_has_jumped_out_of_the_start_of_a_join_is_still_saved() {
     Play::on(stage_of(PAUSED), OFTEN, "early_jumps").go_back_to_a_checkpoint().assert_right();
 }

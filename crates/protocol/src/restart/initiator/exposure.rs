@@ -3,7 +3,7 @@
 //! The first is taken as soon as no child runs. Each is paid for afterwards, by the same share of running time as the regular ones.
 //! In a job that has named no mode, output that is held calls for one too, since someone may be waiting for it.
 
-use super::{Initiator, MAX_GROWTH, RUN_PER_COST};
+use super::{Initiator, MAX_GROWTH, PAUSE_PATIENCE, RUN_PER_COST};
 use crate::restart::{Driver, Failure, Order, Over, State};
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub(super) struct Early {
     affordable_at: Duration,
     /// The same for one that only output calls for, if it may be the first to have what the program has set up.
     guessed_at: Duration,
+    /// After an attempt that has waited in vain, the job runs until then whatever its interval. Otherwise the workers that stood still
+    /// would hardly run, though the one that did not may be waiting for them.
+    runs_until: Duration,
     /// When the workers began to run.
     pub since: Duration,
 }
@@ -31,6 +34,9 @@ impl Early {
     /// To be told of each attempt at a checkpoint, early or not, as it ends.
     pub fn charge(&mut self, now: Duration, cost: Duration, is_whole: bool) {
         self.guessed_at = Duration::ZERO;
+        if !is_whole && cost >= PAUSE_PATIENCE {
+            self.runs_until = now + PAUSE_PATIENCE;
+        }
         self.affordable_at =
             now + (cost * RUN_PER_COST).max(if is_whole { Duration::ZERO } else { RETRY_GAP });
     }
@@ -48,7 +54,7 @@ impl<D: Driver> Initiator<'_, D> {
         is_due: impl Fn(&mut State) -> bool,
     ) -> Result<bool, Over> {
         let (term, rules) = (self.term, self.term.rules());
-        let mut end = term.now().saturating_add(interval);
+        let mut end = term.now().saturating_add(interval).max(self.early.runs_until);
         loop {
             let (left, last) = (|| end.saturating_sub(term.now()), self.manifest.id);
             let is_exposed = |state: &State| rules.every.is_none() && state.run.exposed_in >= Some(last);
