@@ -237,7 +237,8 @@ fn a_handler_that_exits_does_not_wait_for_the_reader_of_the_output() {
     sandbox.shell("mkfifo pipe").finish().success();
     let by_default = "env -u LOCKCLOCK_ON_FAILURE";
     let ways = [("", "main-prints"), ("", "main-prints-in-company"), ("", "prints"), (by_default, "prints")];
-    for (prefix, way) in ways {
+    // The last has printed many megabytes more than the reader has taken.
+    for (prefix, way) in ways.into_iter().chain([(by_default, "main-prints")]) {
         let job = sandbox.shell(&format!("exec {prefix} ./lockclock run -- ./answers {way} 1<> pipe"));
         sandbox.shell("head -c 1000000 pipe > /dev/null").finish().success();
         signal(job.pid(), Signal::TERM);

@@ -7,13 +7,17 @@ use super::console::{Cut, write_output_in_steps};
 use super::leftovers::leave_to_copy;
 use crate::signals;
 use crate::terminal::say;
+use lockclock_sys::descriptor::is_output_full;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
-/// It grows by one write each time that the reader has been waited for, and only while the program may be answering.
+/// Beyond this, the reader is waited for before each write. It is several times what a job holds back.
+const MOST_UNWAITED_BYTES: usize = 256 << 20;
+
+/// It grows only once the reader has been waited for in vain, and while the program may be answering.
 static BACKLOG: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 
 /// As [`write_output_in_steps`], but it never stalls.
@@ -21,6 +25,10 @@ pub fn write_or_keep(bytes: &[u8], note: impl Fn(usize)) -> Result<(), Cut> {
     let mut backlog = BACKLOG.lock().expect("a panic aborts");
     let kept = backlog.len();
     backlog.extend_from_slice(bytes);
+    // What the program has printed comes in many writes, and a wait for each would add up to hours.
+    if (1..MOST_UNWAITED_BYTES).contains(&kept) && is_output_full() && signals::is_asked_to_end() {
+        return Ok(());
+    }
     match write_output_in_steps(&backlog, |count| note(count.saturating_sub(kept)), signals::is_asked_to_end)
     {
         Err(Cut::Stalled(count)) => _ = backlog.drain(..count),
