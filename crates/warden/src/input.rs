@@ -329,6 +329,7 @@ fn overflow(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
         while !rest.is_empty() {
             await_room(pipe);
             term.with(|state| {
+                // This process keeps a reader of the pipe, so it can only be full.
                 let count = rustix::io::write(pipe, rest).unwrap_or(0);
                 state.run.workers.feed.position += count;
                 rest = &rest[count..];

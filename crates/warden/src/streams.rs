@@ -124,6 +124,7 @@ pub enum Up {
 pub fn tell(message: &Up) {
     let connection = io::stdout().lock();
     if !IS_DETACHED.load(Relaxed) || matches!(message, Up::Unheld(_) | Up::Errors(_) | Up::Stash(_)) {
+        // The thread that reads the connection finds that the head has gone.
         let _ = control::send(connection, message);
     }
 }

@@ -9,7 +9,7 @@
 mod registers;
 mod room;
 
-pub(super) use registers::{FLAGS, GENERAL, Registers, vector_parts};
+pub(super) use registers::{FLAGS, GENERAL, Registers, put_back_general, vector_parts};
 pub(super) use room::room_for_stretches;
 
 pub use room::emulators_pages;

@@ -22,6 +22,14 @@ const LENGTH: usize = 480;
 /// The parts of x87, SSE, AVX and AVX-512.
 const VECTOR_PARTS: u32 = 0xE7;
 
+/// Has a thread go on from `next`, with these general registers and [`FLAGS`].
+pub fn put_back_general(context: &mut ucontext_t, general: [u64; 16], flags: u64, next: u64) {
+    let saved = &mut context.uc_mcontext.gregs;
+    GENERAL.into_iter().zip(general).for_each(|(slot, value)| saved[slot as usize] = value as greg_t);
+    saved[REG_EFL as usize] = (saved[REG_EFL as usize] as u64 & !FLAGS | flags & FLAGS) as greg_t;
+    saved[REG_RIP as usize] = next as greg_t;
+}
+
 /// The parts that `xsave` has stored of a thread's vectors. `None` if there is no `xsave`, or if it has asked for floating-point exceptions.
 pub fn vector_parts(context: &ucontext_t) -> Option<u32> {
     let area = context.uc_mcontext.fpregs.cast::<u8>();
@@ -66,13 +74,7 @@ impl Registers {
 
     /// Has the thread from which they were copied go on with them.
     pub fn put_back(&self, context: &mut ucontext_t) {
-        let saved = &mut context.uc_mcontext.gregs;
-        GENERAL
-            .into_iter()
-            .zip(self.general)
-            .for_each(|(slot, value)| saved[slot as usize] = value as greg_t);
-        saved[REG_EFL as usize] = (saved[REG_EFL as usize] as u64 & !FLAGS | self.flags & FLAGS) as greg_t;
-        saved[REG_RIP as usize] = self.next as greg_t;
+        put_back_general(context, self.general, self.flags, self.next);
         let vectors = &self.vector_bytes()[..self.word(LENGTH) as usize];
         // SAFETY: that is the length of the area that they came from.
         unsafe { vectors.as_ptr().copy_to_nonoverlapping(context.uc_mcontext.fpregs.cast(), vectors.len()) };

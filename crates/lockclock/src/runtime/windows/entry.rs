@@ -4,9 +4,9 @@
 //! frame is never put over the handler's.
 
 use super::views::{View, Views};
-use crate::runtime::emulator::{FLAGS, GENERAL};
+use crate::runtime::emulator::{FLAGS, GENERAL, put_back_general};
 use iced_x86::Register;
-use libc::{REG_EFL, REG_RIP, REG_RSP, greg_t, siginfo_t, ucontext_t};
+use libc::{REG_EFL, REG_RIP, REG_RSP, siginfo_t, ucontext_t};
 use lockclock_protocol::call::Access;
 use lockclock_protocol::worker::MOST_WINDOWS;
 use std::arch::{asm, naked_asm};
@@ -57,13 +57,7 @@ impl Frame {
     /// Has the thread go on from `next`. That register still stands in for another.
     pub fn put_back(mut self, next: u64, spare: Option<Register>, context: &mut ucontext_t) {
         spare.inspect(|it| self.general[it.number()] = self.spare);
-        let saved = &mut context.uc_mcontext.gregs;
-        GENERAL
-            .into_iter()
-            .zip(self.general)
-            .for_each(|(slot, value)| saved[slot as usize] = value as greg_t);
-        saved[REG_EFL as usize] = (saved[REG_EFL as usize] as u64 & !FLAGS | self.flags & FLAGS) as greg_t;
-        saved[REG_RIP as usize] = next as greg_t;
+        put_back_general(context, self.general, self.flags, next);
     }
 }
 

@@ -15,6 +15,7 @@ use crate::trap::{dispatch, first_id, shelter, wrappers};
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
+use lockclock_sys::mappings::Mapping;
 use lockclock_sys::warden::{Change, NODES_FILES, PAUSE_SIGNAL};
 use std::cell::Cell;
 use std::ops::Range;
@@ -180,16 +181,10 @@ fn before_mapping(call: SystemCall) {
 
 /// Whether any of these addresses may be a shared mapping of a file.
 fn maps_a_file_shared(range: Range<usize>) -> bool {
-    let overlaps = |line: &str| {
-        let (start, rest) = line.split_once('-')?;
-        let (end, rest) = rest.split_once(' ')?;
-        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).ok());
-        Some(
-            start? < range.end && range.start < end? && rest.get(3..4)? == "s" && !rest.contains(NODES_FILES),
-        )
+    let is_such = |Mapping { pages, is_shared, name, .. }: &Mapping| {
+        pages.start < range.end && range.start < pages.end && *is_shared && !name.contains(NODES_FILES)
     };
-    let maps = std::fs::read("/proc/self/maps");
-    maps.map_or(true, |maps| String::from_utf8_lossy(&maps).lines().any(|line| overlaps(line) != Some(false)))
+    lockclock_sys::mappings::own().map_or(true, |all| all.iter().any(is_such))
 }
 
 fn before_clone(flags: c_int) {
