@@ -96,7 +96,7 @@ impl Service {
             let due = message.patience().map(|ticks| beat_after(now, ticks));
             let mut put = |message: &Message| {
                 self.buffer.clear();
-                postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
+                lockclock_memory::encode_into(message, &mut self.buffer);
                 match (is_notice, due) {
                     (true, _) => self.links.send_notice(*to, &self.buffer),
                     (_, Some(due)) => self.links.send_by(*to, &self.buffer, due),

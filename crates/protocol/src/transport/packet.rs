@@ -90,7 +90,7 @@ impl<'a> Packet<'a> {
 
 /// Appends a varint.
 pub fn put_number(out: &mut Vec<u8>, number: u64) {
-    postcard::to_io(&number, out).expect("a vector has room for it");
+    lockclock_memory::encode_into(&number, out);
 }
 
 /// Takes a varint off the front, if a whole one is there.

@@ -45,7 +45,7 @@ impl Outbox {
         let bytes = &mut self.0.bytes;
         let start = bytes.len();
         bytes.extend([0; HEADER_BYTES]);
-        postcard::to_io(message, &mut *bytes).expect("a vector has room for any message");
+        lockclock_memory::encode_into(message, bytes);
         let length = (bytes.len() - start - HEADER_BYTES) as u64;
         bytes[start..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
     }
