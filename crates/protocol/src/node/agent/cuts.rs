@@ -137,6 +137,9 @@ impl Agent {
     }
 
     pub(super) fn advance_cuts(&mut self, cx: &mut Context) {
+        if self.cuts.0.is_empty() {
+            return;
+        }
         for worker in Vec::from_iter(self.cuts.0.keys().copied()) {
             while self.step_cut(worker, cx) {
                 self.advance(worker, cx);

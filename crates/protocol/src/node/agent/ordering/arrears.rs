@@ -49,10 +49,15 @@ impl Arrears {
         self.delay(&PageMap::from_iter([page]))
     }
 
+    /// Whether no write-back is wanted or under way.
+    pub fn is_idle(&self) -> bool {
+        !self.is_wanted && self.settling.is_empty()
+    }
+
     /// Begins the write-backs that are wanted, once the last are over. Tells whether any page has been settled.
     pub fn settle(&mut self, locks: &mut LockUser, cx: &mut Context) -> bool {
         let mut has_settled = false;
-        while cx.pending.count(WorkerId::SETTLER) == 0 && (self.is_wanted || !self.settling.is_empty()) {
+        while cx.pending.count(WorkerId::SETTLER) == 0 && !self.is_idle() {
             has_settled |= !std::mem::take(&mut self.settling).is_empty();
             if std::mem::take(&mut self.is_wanted) {
                 self.settling = std::mem::take(&mut self.pages);

@@ -29,6 +29,10 @@ struct Hold {
 pub(super) struct Holds(BTreeMap<Cause, Hold>);
 
 impl Holds {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Begins a hold that so far holds nobody, or adds to its pages.
     pub fn add(&mut self, cause: Cause, pages: Option<&PageMap>) {
         let hold =

@@ -178,6 +178,9 @@ impl Agent {
 
     /// Answers the wishes that can be, and then reminds those who are in the way.
     pub(super) fn advance_ordering(&mut self, cx: &mut Context) {
+        if self.ordering.writers.is_idle() && self.ordering.readers.is_idle() {
+            return;
+        }
         self.ordering.writers.take_up(|worker, want| {
             match self.clients.get(worker).filter(|it| it.exit.is_none()) {
                 Some(Client { task: Task::Acquire(lock), .. }) => want.lock == Some(*lock),

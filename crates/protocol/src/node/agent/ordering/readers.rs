@@ -89,6 +89,11 @@ pub(super) struct Readers {
 }
 
 impl Readers {
+    /// Whether there is no hold, no cancellation to answer and no write-back to see to.
+    pub fn is_idle(&self) -> bool {
+        self.holds.is_empty() && self.cancellations.is_empty() && self.arrears.is_idle()
+    }
+
     pub fn add(&mut self, worker: WorkerId, cx: &mut Context) {
         self.readers.insert(worker, Reader::default());
         self.gain(worker, &PageMap::default(), cx);

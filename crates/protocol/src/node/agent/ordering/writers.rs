@@ -87,6 +87,11 @@ impl Writers {
         Some(pages)
     }
 
+    /// Whether nobody wants a page, now or later.
+    pub fn is_idle(&self) -> bool {
+        self.waiters.is_empty() && self.put_off.is_empty()
+    }
+
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
     }
