@@ -1,7 +1,7 @@
 //! What lies in the memory that a node and its workers share.
 
 use super::Interrupt;
-use super::ring::Ring;
+use super::ring::{OwnCacheLine, Ring};
 use crate::futex::Event;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
@@ -63,14 +63,14 @@ pub(super) struct Board {
     /// What the node has sent and received so far, if it wants marks.
     pub sent: AtomicU64,
     pub received: AtomicU64,
-    /// A bit for each line that wants attention.
-    pub calling: [AtomicU64; MAX_LINES / 64],
+    /// A bit for each line that wants attention. It changes with every request, and waiting workers keep reading the rest.
+    pub calling: OwnCacheLine<[AtomicU64; MAX_LINES / 64]>,
 }
 
 impl Board {
     /// Says that a line wants attention.
     pub fn call(&self, line: usize) {
-        self.calling[line / 64].fetch_or(1 << (line % 64), SeqCst);
+        self.calling.0[line / 64].fetch_or(1 << (line % 64), SeqCst);
     }
 }
 

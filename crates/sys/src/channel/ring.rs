@@ -2,14 +2,14 @@
 
 use super::Garbled;
 use std::cell::UnsafeCell;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 /// Bytes in a ring: enough for a large section's changes to be left there at once. Only what is used takes
 /// memory. A longer message passes in pieces, while its sender keeps the rest.
 pub(super) const RING_BYTES: usize = 2 << 20;
 
 #[repr(C, align(64))]
-struct OwnCacheLine<T>(T);
+pub(super) struct OwnCacheLine<T>(pub T);
 
 #[repr(C)]
 pub(super) struct Ring {
@@ -35,7 +35,8 @@ impl Ring {
         }
         let room = self.room(*position)?;
         if room == RING_BYTES {
-            self.origin.0.store(*position, SeqCst);
+            // The store to `written` shows it. A fence here would wait for this cache line before the bytes' were asked for.
+            self.origin.0.store(*position, Relaxed);
         }
         let count = room.min(bytes.len());
         let mut from = bytes.as_ptr();

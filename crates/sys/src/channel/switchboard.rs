@@ -164,11 +164,9 @@ impl Switchboard {
     }
 
     fn scan(&mut self) {
-        if self.board.asleep.load(SeqCst) != 0 {
-            self.board.asleep.store(0, SeqCst);
-        }
+        self.woke();
         for word in 0..self.lines.len().div_ceil(64) {
-            let calling = &self.board.calling[word];
+            let calling = &self.board.calling.0[word];
             let mut bits = if calling.load(SeqCst) == 0 { 0 } else { calling.swap(0, SeqCst) };
             while bits != 0 {
                 self.attend(LineId(word * 64 + bits.trailing_zeros() as usize));
@@ -311,7 +309,7 @@ impl Switchboard {
 
     /// Whether there is nothing to receive or flush.
     pub fn is_quiet(&self) -> bool {
-        let words = &self.board.calling[..self.lines.len().div_ceil(64)];
+        let words = &self.board.calling.0[..self.lines.len().div_ceil(64)];
         self.calling.is_empty() && self.unflushed.is_empty() && words.iter().all(|w| w.load(SeqCst) == 0)
     }
 
@@ -339,7 +337,9 @@ impl Switchboard {
 
     /// Says that the poll has returned, which spares workers a system call. Receiving says so too.
     pub fn woke(&mut self) {
-        self.board.asleep.store(0, SeqCst);
+        if self.board.asleep.load(SeqCst) != 0 {
+            self.board.asleep.store(0, SeqCst);
+        }
     }
 }
 
