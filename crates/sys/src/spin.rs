@@ -141,10 +141,3 @@ fn step_aside() {
         let _ = sched_setaffinity(None, &there).and_then(|()| sched_setaffinity(None, &allowed));
     }
 }
-
-/// Experiment.
-pub fn phase() -> (usize, bool) {
-    let t = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
-    let ms = t.tv_sec as u64 * 1000 + t.tv_nsec as u64 / 1_000_000;
-    ((ms / 23 % 8) as usize, ms % 23 >= 3)
-}

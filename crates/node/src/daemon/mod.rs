@@ -90,7 +90,6 @@ pub struct Daemon<'a> {
     stepped: Time,
     /// When the kernel was last asked for events, while spinning.
     polled: Time,
-    counts: [u64; 9],
     /// The workers whose interrupts some ranks' stand-ins have yet to serve. Each sends one at a time.
     interrupts: Vec<(Peer, Vec<(WorkerId, u32)>)>,
     /// Where the launcher can open the image.
@@ -149,7 +148,6 @@ impl<'a> Daemon<'a> {
             spinner: Spinner::default(),
             stepped: Time(0),
             polled: Time(0),
-            counts: [0; 9],
             interrupts: Vec::new(),
             image_path,
             chore: None,
@@ -197,14 +195,6 @@ impl<'a> Daemon<'a> {
                 }
             }
             self.receive_packets();
-            if lockclock_sys::spin::phase().0 & 4 != 0 && self.workers.reserve().is_on() && !self.workers.are_quiet() {
-                let mut time = now();
-                while let Some(event) = self.node.poll_event(time) {
-                    self.handle_event(event, time);
-                    time = now();
-                }
-                self.workers.post();
-            }
             self.receive_requests();
             self.answer_interrupts();
             turned = now();
@@ -335,7 +325,6 @@ impl<'a> Daemon<'a> {
     }
 
     fn finish(&mut self) {
-        std::fs::write(format!("/tmp/phases.{}", self.slot.0), format!("{:?}\n", self.counts)).unwrap();
         for (worker, _) in self.workers.scripts().filter(|_| self.is_programs_end) {
             self.launcher.tell(Notice::ScriptFailed(worker, Exit::Signal(libc::SIGKILL)));
         }
@@ -398,10 +387,6 @@ impl<'a> Daemon<'a> {
                     continue;
                 }
             };
-            if let (Request::Acquire { .. }, (phase, true)) = (&request, lockclock_sys::spin::phase()) {
-                self.counts[8] += 1;
-                self.counts[phase] += u64::from(self.counts[8] > 20000);
-            }
             if posted.as_mut().is_some_and(|(from, last)| *from == worker && last.join(&request)) {
                 continue;
             }

@@ -114,24 +114,6 @@ fn serve<Batch>(queue: &Receiver<Batch>, back: &Sender<Batch>, shown: &Shown, se
                     return;
                 }
                 last = Instant::now();
-            } else if lockclock_sys::spin::phase().0 & 1 != 0 {
-                for _ in 0..100 {
-                    (0..16).for_each(|_| std::hint::spin_loop());
-                    if let Ok(batch) = queue.try_recv() {
-                        next = Some(batch);
-                        break;
-                    }
-                }
-                if let Some(mut batch) = next.take() {
-                    send(&mut batch);
-                    shown.sent.0.fetch_add(1, Release);
-                    if back.send(batch).is_err() {
-                        return;
-                    }
-                    last = Instant::now();
-                    continue;
-                }
-                rustix::thread::sched_yield();
             } else {
                 rustix::thread::sched_yield();
             }

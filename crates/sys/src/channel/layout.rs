@@ -63,7 +63,6 @@ pub(super) struct Board {
     /// What the node has sent and received so far, if it wants marks.
     pub sent: AtomicU64,
     pub received: AtomicU64,
-    pub answers: OwnCacheLine<AtomicU32>,
     /// A bit for each line that wants attention. It changes with every request, and waiting workers keep reading the rest.
     pub calling: OwnCacheLine<[AtomicU64; MAX_LINES / 64]>,
 }

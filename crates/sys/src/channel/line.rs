@@ -101,11 +101,6 @@ impl Line {
         self.inbox.can_fill(&self.wires.to_worker)
     }
 
-    /// Experiment.
-    pub fn answers(&self) -> u32 {
-        self.board.answers.0.load(SeqCst)
-    }
-
     /// The cores to which it should keep while it waits.
     pub fn corner(&self) -> Corner {
         Corner::from_word(self.board.corner.load(SeqCst))

@@ -40,7 +40,6 @@ pub struct Switchboard {
     posted: Vec<LineId>,
     wake_thread: Option<WakeThread>,
     manner: Manner,
-    answers: u32,
 }
 
 /// The descriptors that every worker gets.
@@ -95,7 +94,6 @@ impl Switchboard {
             posted: Vec::new(),
             wake_thread: None,
             manner: Manner::Sleep,
-            answers: 0,
         })
     }
 
@@ -254,15 +252,6 @@ impl Switchboard {
 
     /// The first half of a flush, which is all that a receiver that is awake needs.
     pub fn post(&mut self) {
-        let any = !self.unflushed.is_empty();
-        self.post_lines();
-        if any && crate::spin::phase().0 & 2 != 0 {
-            self.answers = self.answers.wrapping_add(1);
-            self.board.answers.0.store(self.answers, Relaxed);
-        }
-    }
-
-    fn post_lines(&mut self) {
         for line in self.unflushed.drain(..) {
             let Some(end @ End { garbled: false, .. }) = &mut self.lines[line.0] else { continue };
             match end.outbox.flush(&end.wires.to_worker) {

@@ -517,23 +517,6 @@ impl Driver {
                 spinner.spin_apart(BARRIER_SPIN, is_over)
             }
             Manner::Spin => spinner.spin(SPIN, is_over),
-            Manner::Yield if lockclock_sys::spin::phase().0 & 2 != 0 => {
-                let mut seen = self.line.answers().wrapping_sub(1);
-                spinner.take_turns(TURNS, || {
-                    let mut now = self.line.answers();
-                    if now == seen {
-                        for _ in 0..120 {
-                            (0..8).for_each(|_| std::hint::spin_loop());
-                            now = self.line.answers();
-                            if now != seen {
-                                break;
-                            }
-                        }
-                    }
-                    seen = now;
-                    is_over()
-                })
-            }
             Manner::Yield => spinner.take_turns(TURNS, is_over),
             Manner::Sleep => self.worker.is_next() && spinner.take_turns(TURNS, is_over),
         };
