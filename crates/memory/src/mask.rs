@@ -49,7 +49,10 @@ impl Mask {
         }
         self.len += bytes.len() as u32;
         let first = self.span().start;
-        self.bits.resize(lines.end - first, 0);
+        // `resize` is several times slower for so few words.
+        while self.bits.len() < lines.end - first {
+            self.bits.push(0);
+        }
         let (last, words) = self.bits[lines.start - first..].split_last_mut().expect("a run is not empty");
         let mut bits = u64::MAX << (bytes.start % LINE_SIZE);
         for word in words {

@@ -9,14 +9,11 @@ use std::time::Duration;
 /// Leases depend on reading it *after* taking an input. A time read before a pause and used after it
 /// would make a request that came late look as if it had come within the lease.
 pub fn now() -> Time {
-    Time(0) + read(ClockId::Boottime)
+    let time = clock_gettime(ClockId::Boottime);
+    Time(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
 }
 
 /// The processor time that this process has used.
 pub fn processor_time() -> Duration {
-    read(ClockId::ProcessCPUTime)
-}
-
-fn read(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().expect("these clocks start at zero")
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("that clock starts at zero")
 }

@@ -143,10 +143,13 @@ impl Udp {
             iov_len: MAX_MTU,
         });
         let mut messages = data.each_mut().map(message);
-        // SAFETY: no safe wrapper of this call is free of allocation. Each of the `BATCH` messages points
-        // to a buffer of the stated length, and all of them outlive the call.
-        let count =
-            unsafe { libc::recvmmsg(self.fd(), messages.as_mut_ptr(), BATCH as _, 0, std::ptr::null_mut()) };
+        let (no_flags, no_timeout) = (0_usize, std::ptr::null_mut::<libc::timespec>());
+        // SAFETY: no safe wrapper of this call is free of allocation, and libc's makes it a point of cancellation, at
+        // two atomic operations. Each of the `BATCH` messages points to a buffer of the stated length, and all of them
+        // outlive the call.
+        let count = unsafe {
+            libc::syscall(libc::SYS_recvmmsg, self.fd(), messages.as_mut_ptr(), BATCH, no_flags, no_timeout)
+        };
         inbox.lengths.extend(messages[..count.max(0) as usize].iter().map(|one| one.msg_len as usize));
     }
 
