@@ -182,12 +182,29 @@ fn a_quiet_lock_takes_four_hops_and_no_more_bytes_among_more_nodes() {
     assert!(many.round_trips <= 2.1 && many.bytes <= few.bytes * 1.15, "{many:.2?}, against {few:.2?}");
 }
 
-#[test]
-fn an_array_of_records_is_bound_a_page_at_a_time() {
-    let mut story = Story::with(MACHINES, MACHINES.into(), |setup| {
+fn with_usual_limits(machines: u16) -> Story {
+    Story::with(machines, machines.into(), |setup| {
         (setup.job.consistency, setup.job.limits, setup.mortal) =
             (Consistency::Release, Limits::default(), false);
-    });
+    })
+}
+
+#[test]
+fn a_page_that_is_fetched_ahead_for_its_mutex_is_bound_at_once() {
+    const RECORDS: u64 = 1024;
+    let mut story = with_usual_limits(4);
+    for turn in 0..RECORDS {
+        // Each is new. At even distances, pages would be fetched as a row, before their locks are asked for.
+        let lock = after(SHARED_BASE, (turn * (turn + 1) / 2 % RECORDS) << 20);
+        story.writes((turn % 4) as u32, LockId(lock), after(lock, MUTEX_BYTES), turn + 1);
+    }
+    let loose = story.total(|it| it.loose_releases);
+    assert!(loose < RECORDS / 4, "{loose} releases were loose");
+}
+
+#[test]
+fn an_array_of_records_is_bound_a_page_at_a_time() {
+    let mut story = with_usual_limits(MACHINES);
     run_all(&mut story, Workload::Packed, COUNTED);
     let loose = story.total(|it| it.loose_releases);
     assert!(loose < LOCKS / 2, "{loose} releases were loose");

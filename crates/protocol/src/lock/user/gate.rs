@@ -7,6 +7,15 @@ use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock};
 use smallvec::SmallVec;
 
+/// Whether a section's loose release would probably have to be written back. A token that `may_stay` may still be taken away before
+/// its next section, and then most debts are paid one by one.
+fn would_pay(may_stay: bool, cx: &Context) -> bool {
+    let (paid, loose) = (cx.counters.debts_paid, cx.counters.loose_releases);
+    paid >= cx.job.limits.debts_before_first_use
+        && cx.debts.wants_bindings()
+        && (!may_stay || paid > loose / 2)
+}
+
 impl LockUser {
     /// Asks for the payments that are due, and gives the tokens that may now leave, which must be [advanced](Self::advance).
     pub fn advance_gate(&mut self, cx: &mut Context) -> Vec<LockId> {
@@ -30,12 +39,14 @@ impl LockUser {
     pub fn passing_lock(&self, worker: WorkerId, cx: &Context) -> Option<(LockId, Clock)> {
         let [held] = &self.sections.get(&worker)?.held[..] else { return None };
         let token = &self.tokens[&held.lock];
-        let (paid, loose) = (cx.counters.debts_paid, cx.counters.loose_releases);
-        // A token that is kept may still be taken away before its next section, and then most debts are paid one by one.
-        let is_passing =
-            token.is_unwanted() && token.large.is_empty() && (!token.stays() || paid > loose / 2);
-        let has_paid = paid >= cx.job.limits.debts_before_first_use && cx.debts.wants_bindings();
-        (is_passing && has_paid).then(|| (held.lock, token.releases.clock()))
+        let is_passing = token.is_unwanted() && token.large.is_empty();
+        (is_passing && would_pay(token.stays(), cx)).then(|| (held.lock, token.releases.clock()))
+    }
+
+    /// Whether a worker waits for such a lock, which is new to this node, and its section will probably write the page that it lies on.
+    pub fn awaits_first_use(&self, worker: WorkerId, lock: LockId, cx: &Context) -> bool {
+        let is_new = || self.tokens[&lock].releases.clock() == Clock::ZERO;
+        self.mutex_page_writes.is_usual() && would_pay(true, cx) && is_new() && !self.holds_any(worker)
     }
 
     /// The locks that a worker holds, each with its clock.
