@@ -1,5 +1,5 @@
 //! The stories' own test: each of these must fail when its bug is switched on, and with its message if one is given.
-//! `make planted-bugs` runs them.
+//! They need the feature `planted-bugs`, which `make test` gives.
 
 macro_rules! catches {
     ($($name:ident: $bug:ident by $story:ident $(saying $message:literal)?,)*) => {$(
@@ -14,7 +14,6 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::bindings::*;
-use crate::conditions::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
