@@ -3,7 +3,7 @@
 ## The questions
 
 1. With one starved machine, is a job back to 80% of its speed within a minute? Emulated machines cannot say: they share a kernel, so none is ever drained, and those that take its threads have cores to spare. It needs 20 real ones.
-2. Does a job keep 80% for ten minutes while a tenth of its machines are replaced every minute? Emulated machines can answer that.
+2. Does a job keep 80% for ten minutes while a tenth of its machines are replaced every minute? [Emulated machines](2963-churn-and-the-cost-of-each-fault.md) gave 82% by arithmetic. So thin a margin depends on what real links and fresh memory cost.
 
 ## A starved machine
 
