@@ -27,6 +27,7 @@ pub mod spin;
 pub mod spool;
 pub mod stack;
 pub mod stand_in;
+pub mod stolen;
 pub mod tasks;
 pub mod turnstile;
 pub mod user_signal;

@@ -3,6 +3,7 @@
 use super::state::Term;
 use lockclock_protocol::restart::{Driver, Note, Over, PACE_GAP, Pace};
 use lockclock_sys::descendants::children;
+use lockclock_sys::stolen::Ticks;
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
@@ -21,8 +22,7 @@ struct Reading {
     /// For each thread, by its process and its id, in seconds.
     workers: BTreeMap<(u32, u32), Times>,
     nodes: BTreeMap<(u32, u32), Times>,
-    /// For the machine and its hypervisor, in any unit.
-    machine: Times,
+    machine: Ticks,
 }
 
 fn numbers(text: &str) -> Vec<f64> {
@@ -40,11 +40,7 @@ fn threads_of(process: u32) -> impl Iterator<Item = ((u32, u32), Times)> {
 
 impl Reading {
     fn of(workers: Vec<u32>) -> Self {
-        let all = fs::read_to_string("/proc/stat").unwrap_or_default();
-        let machine = match numbers(all.lines().next().unwrap_or_default())[..] {
-            [user, nice, system, _, _, _, _, steal, ..] => [user + nice + system, steal],
-            _ => [0.0; 2],
-        };
+        let machine = Ticks::now();
         let nodes =
             children().into_iter().flat_map(|it| threads_of(it.as_raw_pid().cast_unsigned())).collect();
         Self { workers: workers.into_iter().flat_map(threads_of).collect(), nodes, machine }
@@ -52,8 +48,7 @@ impl Reading {
 
     /// Threads that wait for each other's cores are not starved, so they could use no more than the machine has.
     fn pace_since(&self, earlier: &Self, span: Duration, cores: usize) -> Pace {
-        let [work, steal] = [0, 1].map(|it| self.machine[it] - earlier.machine[it]);
-        let stretch = if work > 0.0 { 1.0 + steal / work } else { 1.0 };
+        let stretch = 1.0 + self.machine.stolen_since(earlier.machine);
         // For each process, the cores that it has had, and those that it has wanted.
         let by_process = |now: &BTreeMap<(u32, u32), Times>, then: &BTreeMap<(u32, u32), Times>| {
             let mut sums = BTreeMap::<u32, [f32; 2]>::new();
@@ -109,7 +104,7 @@ mod tests {
         let reading = |[worker, node, machine]: [Times; 3]| Reading {
             workers: (0..workers).map(|it| ((it, it), worker)).chain([((99, 99), [0.0; 2])]).collect(),
             nodes: [((100, 100), node)].into(),
-            machine,
+            machine: Ticks { worked: machine[0] as u64, stolen: machine[1] as u64 },
         };
         reading([worker, node, machine]).pace_since(&reading([[0.0; 2]; 3]), Duration::from_secs(1), 4)
     }
