@@ -26,6 +26,7 @@ Half an hour later the median was 3.3. The machines' speeds add up to 66 medians
 **Both aims are missed.** `gradient`'s native time is 64 times that of 32 shots, which counts their first touches too often, so its speed-ups are upper bounds. Its loops are `static`, so its limit is the slowest machine's pace.
 
 Its second run had `--profile`. Threads computed for 28% of the time, and **waited for slower machines for 36%.** Faults took 27%: of the 52 s, `main` spent 4.4 alone on fetching the threads' images, and 2.7 on giving freed memory back.
+The profile's advice said that no machine was slow, though the one that it waited for had 44% of its time stolen. It counted only waits for a core, and now counts stolen time too.
 The first run drained three starved machines after 36 s, which stopped it for 6 s. It was the slowest of the three: that drain came too late to pay.
 
 ## Failures

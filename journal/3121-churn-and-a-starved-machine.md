@@ -21,3 +21,23 @@ After the last run's drains, 17 machines made 20 to 26 steps a second, more than
 
 Why the first run named nobody was not found, since a job does not log its machines' paces. We suspect [the test of whether the others wait](2961-who-waits-for-a-straggler.md). These workers run for 3% of their time, and the sound machines' share of that includes the cost of waking, which a busy machine is spared.
 The rule was not changed on a guess.
+
+## Churn
+
+The same job, on another rental of 20, built for release, once. It ran calmly for a minute. Then for ten minutes two machines a minute had SIGTERM, `main`'s among them, and each was started again with `--rejoin` as soon as its command had ended. A calm minute followed.
+Every checkpoint carried 2.7 GB. On average 3.6% of the time was stolen, in bursts. The answer was right, and no step was done twice.
+
+| | Steps a second | Stood still |
+|---|---|---|
+| The minute before | 32 | 3% |
+| **The ten minutes** | **19;** 10 to 28 by the minute | **24%** |
+| The minute after, on 18 machines | 38 | 0 |
+
+**That is 55% of the undisturbed speed, and the aim is missed.** The stalls alone leave 76%.
+
+- A replacement is two regroupings, and stopped the job for 7 to 17 s, where emulated machines had lost 10.5.
+- The first 10 to 20 s after one were often slow too. Why was not measured.
+- The job drained five machines by itself, as their hosts starved them, and so it ran on as few as 14. Three of those came back at their turns. Starvation came in bursts, but a drain is for good.
+- Twice the job said that no checkpoint could be taken for now, since workers had not stood still in time. The regrouping followed within 3 s.
+
+The next step is still to take the new machine in at the drain's own restart. The job did that once, by chance, when a newcomer was already waiting.
