@@ -108,6 +108,18 @@ fn a_field_that_main_has_cleared_once_does_not_go_to_main_at_every_step() {
     assert!(by_main < by_team + 8 * FIELD_BYTES, "{by_main} bytes against {by_team}");
 }
 
+/// A reduction under the atomics' lock sent all of a field's 512 pages home, and every later step's diffs after them.
+#[test]
+fn a_thread_that_has_woken_and_sleeps_again_leaves_a_reductions_pages_with_their_owners() {
+    let report = Constructs::new("receivers.c", &[]).count(4, 2, &[]).report;
+    assert!(report["counters"]["pages_surrendered"].as_u64().unwrap() < 128, "{}", report["counters"]);
+}
+
+#[test]
+fn a_thread_that_keeps_waking_loses_a_reduction_no_update() {
+    Constructs::new("receivers.c", &[]).count(4, 2, &["restless"]);
+}
+
 /// A thread that was shown the news while it computed fetched its rows again, and was then sent all the others' too.
 #[test]
 fn a_thread_that_only_computes_keeps_its_stale_pages() {

@@ -8,6 +8,9 @@
 //! Python's threads run one at a time, so each of them does all this too, with `main` among its sleepers. Other programs' threads would
 //! only ask each other in vain.
 //!
+//! A team's reduction needs no lock either while all are bound. One that does take it sends its pages home for good, which slows every
+//! later step. So the first reduction that finds a thread unbound takes a census, and waits a little for that thread to sleep again.
+//!
 //! Why it is safe. A bound thread runs none of the program's code, not even a handler, until `main`'s process has answered that it does not
 //! rely. By then `main` has published, and has taken in earnest the locks that it holds. In the census `main` takes the lock that each
 //! sleeper gave up last, so it sees all that any of their unlocks could have shown it, and the sleeper is in its queue. No sleeper holds
@@ -23,6 +26,7 @@ use crate::synchronisation;
 use lockclock::runtime::{self, Deadline, ordering};
 use lockclock_protocol::call::{Answer, Call, Outcome, Question};
 use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_sys::clock;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -37,6 +41,9 @@ const MOST_PATIENCE_PER_THREAD: usize = 8;
 /// A thread asks again after so long, and twice as long each time. It waits for no response meanwhile, which would bar a checkpoint.
 const FIRST_REST: Duration = Duration::from_micros(100);
 const LONGEST_REST: Duration = Duration::from_millis(20);
+/// A reduction waits for threads to sleep for one part in so many of the time since one last did, and no longer than this.
+const WAITING_SHARE: u32 = 16;
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// What this thread's own census has come to: the bits that follow.
 static STATE: AtomicU8 = AtomicU8::new(0);
@@ -73,6 +80,9 @@ struct Census {
     paid: usize,
     elided: usize,
     is_under_way: bool,
+    /// Whether the latest reduction had to take the lock, and when one last took a census.
+    was_reduction_locked: bool,
+    awaited_at: Option<Duration>,
     own_code: Range<usize>,
 }
 
@@ -290,8 +300,11 @@ pub fn stop_relying() {
 }
 
 fn could_rely() -> bool {
+    !single_thread::is_leading() && could_take_census()
+}
+
+fn could_take_census() -> bool {
     MAY_RELY.get()
-        && !single_thread::is_leading()
         && !runtime::in_handler()
         && !is_child()
         && !single_thread::is_single()
@@ -314,12 +327,39 @@ fn rely_again() {
 /// For `main`, whose whole team is at a barrier: whether no other code of the program's can run, from now until [`admit_others`].
 pub fn exclude_others() -> bool {
     let excludes_threads = || {
-        let are_bound = STATE.compare_exchange(ALL_BOUND, ALL_BOUND | CHECKING, SeqCst, SeqCst).is_ok();
+        let are_bound = hold_sleepers() || !CENSUS.with(|it| it.was_reduction_locked) && await_sleepers();
         HAS_MISSED_THEM.set(!are_bound);
-        CENSUS.with(|census| census.elided += usize::from(are_bound));
+        CENSUS.with(|census| {
+            census.elided += usize::from(are_bound);
+            census.was_reduction_locked = !are_bound;
+        });
         are_bound
     };
     single_thread::exclude_handlers() && (!single_thread::may_have_own_threads() || excludes_threads())
+}
+
+/// If all are bound, has any that asks wait.
+fn hold_sleepers() -> bool {
+    STATE.compare_exchange(ALL_BOUND, ALL_BOUND | CHECKING, SeqCst, SeqCst).is_ok()
+}
+
+/// Takes censuses until [`hold_sleepers`] succeeds, or that has taken its share of the time.
+fn await_sleepers() -> bool {
+    // The clock is another machine's if the job has gone back.
+    let since = CENSUS.with(|it| it.awaited_at).map_or(Duration::ZERO, |last| clock::now().abs_diff(last));
+    let (deadline, mut rest) = (Deadline::after(LONGEST_WAIT.min(since / WAITING_SHARE)), FIRST_REST);
+    while could_take_census() && STATE.load(SeqCst) == 0 {
+        take_census();
+        CENSUS.with(|census| census.awaited_at = Some(clock::now()));
+        if hold_sleepers() {
+            return true;
+        } else if deadline.has_passed() {
+            break;
+        }
+        ordering::aside(|| Deadline::after(rest).sleep());
+        rest = LONGEST_REST.min(2 * rest);
+    }
+    false
 }
 
 pub fn admit_others() {
@@ -350,13 +390,17 @@ fn note_cost() {
         census.paid >= census.patience.max(LEAST_PATIENCE)
     };
     if STATE.load(SeqCst) == 0 && CENSUS.with(is_due) {
-        runtime::holding_handlers(|| {
-            let mut census = CENSUS.with(std::mem::take);
-            CENSUS.with(|it| it.is_under_way = true);
-            census.take();
-            CENSUS.with(|it| *it = census);
-        });
+        take_census();
     }
+}
+
+fn take_census() {
+    runtime::holding_handlers(|| {
+        let mut census = CENSUS.with(std::mem::take);
+        CENSUS.with(|it| it.is_under_way = true);
+        census.take();
+        CENSUS.with(|it| *it = census);
+    });
 }
 
 impl Census {
