@@ -86,6 +86,8 @@ limits! {
     streamed_pages: u64 = 2048, 2;
     /// A node that comes to write more pages of another's block is sent their diffs only once it has fetched them again.
     edge_pages: usize = 8, 1;
+    /// A worker that opens more of other nodes' pages between two publications is filling or clearing an array, and wants no diffs of it.
+    filled_pages: usize = 1024, 3;
     /// After so many faults for scattered loads, with no publication between, each brings its whole block.
     lone_loads: u64 = 256, 2;
     /// A page goes into the image if a section wants it, or its neighbour, within so many bypasses of the last time.

@@ -56,6 +56,7 @@ impl PageUser {
         for &member in &publisher.team {
             blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
         }
+        self.forget_filled(&publisher.team, cx);
         self.age_skipped(&publisher, &blocks, cx);
         let account = self.accounts.of(publisher.worker);
         if publisher.occasion == Occasion::Spawn {
@@ -118,6 +119,22 @@ impl PageUser {
         self.accounts.of(worker).publication = Some(publication);
         self.in_flight.watch(worker);
         false
+    }
+
+    /// A worker that has written so much of others' memory, as `main` does when it clears a field for each shot, would otherwise
+    /// subscribe to all of it the second time. Such a run is streamed in any case.
+    fn forget_filled(&mut self, team: &[WorkerId], cx: &Context) {
+        for &worker in team {
+            let account = self.accounts.of(worker);
+            if std::mem::take(&mut account.borrowed_to_write) <= cx.job.limits.filled_pages {
+                continue;
+            }
+            for block in &account.writing {
+                let Some(cached) = self.blocks.get_mut(block) else { continue };
+                let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.writable);
+                cached.subscription.forget(written & !cached.states[Owned] & !cached.subscription.pages());
+            }
+        }
     }
 
     /// A block that is not `compared` costs nothing, so the worker keeps its right to write there for longer.

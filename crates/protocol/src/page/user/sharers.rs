@@ -43,6 +43,14 @@ impl Sharers {
         self.union(|sharer| if sharer.node == node { sharer.writable } else { PageSet::NONE })
     }
 
+    /// The pages that some node has filled or cleared, and still has up to date although it wants no diffs of them.
+    pub fn filled(&self, limits: &Limits) -> PageSet {
+        self.union(|sharer| {
+            let pages = sharer.writable & sharer.pages & !sharer.subscribed;
+            if sharer.writable.len() > limits.edge_pages { pages } else { PageSet::NONE }
+        })
+    }
+
     pub fn writers(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().filter(|sharer| !sharer.writable.is_empty()).map(|sharer| sharer.node)
     }

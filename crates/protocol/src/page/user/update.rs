@@ -29,6 +29,9 @@ impl PageUser {
         let changed = cached.twins.changed(pages, &mut *cx.image);
         let written = changed | cached.twins.take_reopened(pages, &cx.job.limits);
         cached.subscription.note_write(written);
+        // A field that another node has cleared would be compared at every step until the wave arrives. A notice ends that loan now.
+        let written =
+            written | (pages & cached.ownership.habitual & cached.ownership.sharers.filled(&cx.job.limits));
         let mut deliveries = Vec::new();
         let contested = cached.sharer_lists().fold(PageSet::NONE, |all, sharers| all | sharers.writable());
         cached.sharer_lists().for_each(|sharers| sharers.deliver(changed, written, &mut deliveries));
