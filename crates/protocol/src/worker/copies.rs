@@ -28,6 +28,8 @@ struct Copy {
     /// Sections that have changed it.
     changes: u8,
     patience: u8,
+    /// Unlocks and publications since it last changed.
+    quiet: u8,
     /// It was made for a load.
     is_for_load: bool,
     /// It was made for a store in a section, and has not aged since.
@@ -122,8 +124,8 @@ impl Copies {
                 self.disappointments.clear();
             }
             let twin = Box::new(*bytes);
-            self.copies
-                .insert(page, Copy { twin, changes: 0, patience: 0, is_for_load, is_for_store: false });
+            let copy = Copy { twin, changes: 0, patience: 0, quiet: 0, is_for_load, is_for_store: false };
+            self.copies.insert(page, copy);
         }
     }
 
@@ -140,6 +142,7 @@ impl Copies {
         let diff = PageDiff::diff(&copy.twin, memory.bytes(page), stamp);
         if !diff.is_empty() {
             before(&copy.twin);
+            copy.quiet = 0;
         }
         diff.write_to(&mut copy.twin);
         if (in_section || self.faults.is_some()) && !diff.is_empty() {
@@ -179,9 +182,19 @@ impl Copies {
     }
 
     /// Ages the copies by one unlock or publication, and gives those that should go. They have just been compared.
-    pub fn age(&mut self, limits: &Limits, can_go: impl Fn(Page) -> bool) -> Vec<Idle> {
-        let (mut idle, mut kept) = (Vec::new(), 0);
-        for (&page, copy) in self.copies.iter_mut().filter(|&(&page, _)| can_go(page)) {
+    ///
+    /// A page that is not shareable needs a copy even for a load, so a few of those always stay. But each library may have one, and
+    /// an interpreter that has loaded hundreds would compare and refresh them all at every barrier.
+    pub fn age(&mut self, limits: &Limits, is_shareable: impl Fn(Page) -> bool) -> Vec<Idle> {
+        let (mut idle, mut kept, mut unshareable) = (Vec::new(), 0, 0);
+        for (&page, copy) in &mut self.copies {
+            if !is_shareable(page) {
+                (copy.quiet, unshareable) = (copy.quiet.saturating_add(1), unshareable + 1);
+                if unshareable > limits.unshareable_copies && copy.quiet >= limits.unshareable_patience {
+                    idle.push(Idle { page, was_only_read: false });
+                }
+                continue;
+            }
             if std::mem::take(&mut copy.is_for_store) && copy.changes == 0 {
                 let is_repeated = self.last_silent.replace(page) == Some(page);
                 copy.patience = if is_repeated { REPEATED_PATIENCE } else { SILENT_PATIENCE };
