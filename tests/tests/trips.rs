@@ -108,6 +108,17 @@ fn a_field_that_main_has_cleared_once_does_not_go_to_main_at_every_step() {
     assert!(by_main < by_team + 8 * FIELD_BYTES, "{by_main} bytes against {by_team}");
 }
 
+/// Its owners compared each page at every step that did not change it: 32 times for each clearing.
+#[test]
+fn nor_is_a_field_that_main_clears_for_each_shot_compared_at_every_step() {
+    const CLEARED_PAGES: u64 = 5 * 4096;
+    let program = Constructs::new("shots.c", &[]);
+    let compared =
+        |story| program.count(4, 2, &[story]).report["counters"]["pages_compared"].as_u64().unwrap();
+    let (by_team, by_main) = (compared("team"), compared("main"));
+    assert!(by_main < by_team + 14 * CLEARED_PAGES, "{by_main} pages against {by_team}");
+}
+
 /// A reduction under the atomics' lock sent all of a field's 512 pages home, and every later step's diffs after them.
 #[test]
 fn a_thread_that_has_woken_and_sleeps_again_leaves_a_reductions_pages_with_their_owners() {

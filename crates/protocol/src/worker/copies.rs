@@ -217,3 +217,20 @@ impl Copies {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_memory::PAGE_SIZE;
+
+    #[test]
+    fn only_a_few_idle_copies_of_unshareable_pages_stay() {
+        const LIBRARIES: usize = 200;
+        let (limits, mut copies) = (Limits::USUAL, Copies::default());
+        copies.add(Page(1), &vec![[0; PAGE_SIZE]; LIBRARIES], true);
+        for _ in 1..limits.unshareable_patience {
+            assert!(copies.age(&limits, |_| false).is_empty());
+        }
+        assert_eq!(copies.age(&limits, |_| false).len(), LIBRARIES - limits.unshareable_copies);
+    }
+}
