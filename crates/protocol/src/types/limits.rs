@@ -125,8 +125,9 @@ limits! {
     dense_bytes: usize = 256, 1;
     /// Private copies that a worker keeps from one section to the next.
     kept_copies: usize = 16, 3;
-    /// Those that it keeps besides, of pages that can never be mapped. Any more go after so many unlocks and publications without a change.
+    /// Those that it keeps besides, of pages that can never be mapped.
     unshareable_copies: usize = 16, 0;
+    /// Any more of those go after so many unlocks and publications without a change.
     unshareable_patience: u8 = 64, 2;
     /// With so many private copies, a section maps the pages that it reads.
     copies_for_loads: usize = 64, 2;
