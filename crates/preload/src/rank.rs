@@ -40,6 +40,9 @@ pub fn prepare() {
     if ACTIVE.get() {
         return;
     }
+    // The first reading of a clock looks libc's function up, which takes the loader's lock. The runtime reads clocks while it has its
+    // driver, for which a thread that has that lock may be waiting.
+    std::hint::black_box(std::time::SystemTime::now());
     runtime::welcome();
     rebind::on_new_files(watch_code);
     stand_ins::install();
