@@ -4,6 +4,7 @@ use super::mask::{SIGNALS, change_mask};
 use libc::{c_int, c_void, siginfo_t};
 use std::cell::Cell;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
+use std::thread::LocalKey;
 
 /// Whether a thread's stores are [exempt](super::exempt).
 #[derive(Clone, Copy, PartialEq)]
@@ -33,7 +34,8 @@ thread_local! {
     /// A bit for each signal that came while either was so, and is blocked until neither is.
     static DEFERRED: Cell<u64> = const { Cell::new(0) };
     static PUTS_OFF: Cell<bool> = const { Cell::new(false) };
-    /// The same for the signals that came while that was so.
+    static MAY_BE_RELOCATING: Cell<bool> = const { Cell::new(false) };
+    /// The same for the signals that came while either of those was so.
     static PUT_OFF: Cell<u64> = const { Cell::new(0) };
     /// What is to be told that it has entered the runtime, and that it is about to leave, while it is [loading](super::loading) a library.
     pub(super) static ON_CROSSING: Cell<Option<fn(bool)>> = const { Cell::new(None) };
@@ -117,17 +119,34 @@ pub(super) fn putting_off<T>(puts_off: bool, work: impl FnOnce() -> T) -> T {
 }
 
 fn set_puts_off(puts_off: bool) -> bool {
+    set_reason(&PUTS_OFF, puts_off)
+}
+
+/// Says whether the loader may have files half relocated, for which handlers are put off too. Gives what was said before.
+pub(super) fn set_relocating(may_be: bool) -> bool {
+    set_reason(&MAY_BE_RELOCATING, may_be)
+}
+
+fn set_reason(reason: &'static LocalKey<Cell<bool>>, holds: bool) -> bool {
     compiler_fence(SeqCst);
-    let was = PUTS_OFF.replace(puts_off);
+    let was = reason.replace(holds);
     compiler_fence(SeqCst);
-    if !puts_off && PUT_OFF.get() != 0 {
+    if !puts_off_handlers() && PUT_OFF.get() != 0 {
         privately(|| DEFERRED.set(DEFERRED.get() | PUT_OFF.take()));
     }
     was
 }
 
 pub(super) fn puts_off_handlers() -> bool {
-    PUTS_OFF.get()
+    PUTS_OFF.get() || MAY_BE_RELOCATING.get()
+}
+
+/// Has [`ON_CROSSING`] take all of `work` for one stay in the runtime. That must run none of the program's code, and touch no region.
+pub(super) fn as_one_stay(work: impl FnOnce()) {
+    let Some(tell) = ON_CROSSING.get() else { return work() };
+    privately(|| ON_CROSSING.set(None));
+    work();
+    privately(|| ON_CROSSING.set(Some(tell)));
 }
 
 /// To be called whenever the thread may have left the runtime.

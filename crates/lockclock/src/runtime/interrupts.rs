@@ -3,7 +3,7 @@
 //! A worker otherwise hears of stale pages only when it synchronises, and a plain load does not. An interrupt that
 //! comes while the thread is in the runtime is served as it leaves, so the program takes no step in between.
 
-use super::inside::{INTERRUPT, IS_INTERRUPTIBLE};
+use super::inside::{INTERRUPT, IS_INTERRUPTIBLE, as_one_stay};
 use super::state::{forbid_faults, joined, on_private_stack, runtime, with_driver};
 use super::{exempt, holding_handlers, mail, own_time, pause, privately, turns};
 use lockclock_memory::PageMap;
@@ -243,7 +243,8 @@ fn serve_one() {
             while !privately(|| interrupt.await_leave()) {
                 ON_REMINDER.get().expect("only a worker whose stores are ordered has pages")(true);
             }
-            SERVE.get().inspect(|serve| serve());
+            // Its call may wait for another thread's, which a load must not hold up meanwhile.
+            SERVE.get().inspect(|&serve| as_one_stay(serve));
         }
     });
     IS_SERVING.set(false);

@@ -7,12 +7,13 @@
 pub use super::closure::{Event, Watcher};
 
 use super::closure::{IS_INSIDE, Load, PATIENCE, POLL, are_closed, load, locked, tell};
-use super::inside::{ON_CROSSING, privately};
+use super::inside::{ON_CROSSING, privately, set_relocating};
 use super::space::has_region;
 use super::state::{joined, runtime};
 use lockclock_sys::futex::Deadline;
 use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
@@ -26,12 +27,21 @@ thread_local! {
     static ROLE: Cell<Role> = const { Cell::new(Role::Bystander) };
 }
 
-/// Runs `load` with the regions closed. Loads take turns. The caller must be outside the runtime.
+/// Runs `load` with the regions closed. Loads take turns. The caller must be outside the runtime. Its handlers wait until the end, or
+/// until a constructor calls `sigaction`.
 pub fn watching<T>(watcher: Watcher, load: impl FnOnce() -> T) -> T {
-    let outer = ROLE.get();
-    if outer == Role::Watched || !joined() || !has_region() {
+    if !joined() || !has_region() {
         return load();
     }
+    // A handler's use of a region would be taken for a constructor's, when the new files are not yet fit to be seen to.
+    let was = set_relocating(true);
+    let result = if ROLE.get() == Role::Watched { load() } else { watch(watcher, load) };
+    set_relocating(was);
+    result
+}
+
+fn watch<T>(watcher: Watcher, load: impl FnOnce() -> T) -> T {
+    let outer = ROLE.get();
     let begun = privately(|| begin(Load::new(watcher.clone()), outer));
     let result = load();
     // A constructor may have forked.
@@ -48,6 +58,8 @@ pub fn is_released() -> bool {
 
 /// Gives the load within whose constructor this one begins. `None` if another thread's does not end.
 fn begin(own: Load, outer: Role) -> Option<Option<Load>> {
+    // The driver reads this clock, whose first use needs the loader's lock. The loading thread has that when it takes the driver.
+    _ = Instant::now();
     let deadline = Deadline::after(PATIENCE);
     while !deadline.has_passed() {
         if let mut load = load()

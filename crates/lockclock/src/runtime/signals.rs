@@ -8,7 +8,9 @@
 use super::asked_stack::{self, is_on_handlers_stack, is_replaced};
 use super::fatal::{FATAL_STATUS, at_once, fatal};
 use super::fork_safe::ForkSafe;
-use super::inside::{defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers};
+use super::inside::{
+    defer, holding_handlers, holds_handlers, inside, privately, put_off, puts_off_handlers, set_relocating,
+};
 use super::mask::{FAULTS, SIGNALS, change_mask, real_sigmask};
 use super::state::{is_child_of_vfork, joined, on_private_stack, runtime};
 use super::{alarm, exempt, overruns, pause, prologue, readiness, user_signals};
@@ -524,6 +526,8 @@ pub fn around_actions(ask: fn(c_int), tell: fn(c_int)) {
 pub(crate) fn change_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
     AROUND_ACTIONS.get().inspect(|[ask, _]| ask(signal));
     let old = replace_action(signal, new)?;
+    // Within a load this is a constructor, which may go on to wait for its handler.
+    set_relocating(false);
     note_step(|it| new.filter(|_| it == signal).map(|_| Step::Action));
     if new.is_some_and(|new| new.sa_sigaction != old.sa_sigaction) {
         AROUND_ACTIONS.get().inspect(|[_, tell]| tell(signal));

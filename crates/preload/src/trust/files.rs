@@ -125,12 +125,12 @@ fn is_marked(file: &Object) -> bool {
 }
 
 pub fn unknown_at(address: usize) -> Option<Unknown> {
-    runtime::privately(|| judge()(&image::around(address)?))
+    runtime::privately(|| image::while_kept(|| judge()(&image::around(address)?)))
 }
 
 /// What is unknown of the files after the first `old`.
 pub fn unknown_after(old: usize) -> Option<Unknown> {
-    runtime::privately(|| image::objects().iter().skip(old).find_map(judge()))
+    runtime::privately(|| image::while_kept(|| image::objects().iter().skip(old).find_map(judge())))
 }
 
 /// Whether a file may run, and has code of the user's own.

@@ -134,6 +134,8 @@ pub fn while_loading_in_rank<T>(old: usize, load: impl FnOnce() -> T) -> T {
     if runtime::inside() || is_only_rank() {
         return load();
     }
+    // The watcher may resolve a path while files are kept, when it is too late to look up libc's function for that.
+    _ = runtime::privately(|| std::fs::canonicalize("/"));
     let watch = move |event| {
         let refused = match event {
             Event::Used => {

@@ -93,6 +93,20 @@ pub fn objects() -> Vec<Object> {
     objects
 }
 
+/// Runs `look` while no other thread can unmap a file. It must not wait for one that is loading, as `dlsym` would.
+pub fn while_kept<T>(look: impl FnOnce() -> T) -> T {
+    unsafe extern "C" fn visit(_: *mut libc::dl_phdr_info, _: usize, run: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: the loader passes on our closure.
+        unsafe { (*run.cast::<&mut dyn FnMut()>())() };
+        1
+    }
+    let (mut look, mut result) = (Some(look), None);
+    let mut run: &mut dyn FnMut() = &mut || result = look.take().map(|look| look());
+    // SAFETY: `visit` expects that closure.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut run).cast()) };
+    result.expect("the executable is listed")
+}
+
 /// Whether the library at this path is one of the [`RUNTIMES`].
 pub fn is_runtime(path: &[u8]) -> bool {
     RUNTIMES.split(' ').any(|name| name.as_bytes() == stem(path))
