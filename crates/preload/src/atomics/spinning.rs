@@ -44,6 +44,8 @@ const MOST_MEGABYTES_FOR_NEWS: usize = 256;
 const STATES_KEPT: usize = 32;
 /// A thread has stopped spinning when so many ticks in a row have found it in a new state.
 const FRESH_STATES: u32 = 8;
+/// It is polling once it has been found in an old state so often. A tick whose work outlasts the period is followed by one in the same state.
+const REPEATS_OF_A_POLL: u32 = 32;
 /// How long a thread may spin before it is named.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// And how often it must have been seen to, since on a crowded machine it may hardly have run in that time.
@@ -70,6 +72,8 @@ struct Watch {
     /// Hashes of the registers at the latest ticks.
     states: [u64; STATES_KEPT],
     fresh_states: u32,
+    /// The ticks that have found it in an old one, since it last stopped spinning.
+    repeats: u32,
     /// When to name the thread, if it is spinning, and how often it has been seen to.
     deadline: Option<(Deadline, u32)>,
     is_named: bool,
@@ -248,7 +252,9 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     }
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         posted::settle_in_order();
-        posted::note_poller();
+        if WATCH.with(|watch| watch.repeats >= REPEATS_OF_A_POLL) {
+            posted::note_poller();
+        }
         pass_on_stores();
         refresh();
         IS_POLLING.set(true);
@@ -288,6 +294,8 @@ impl Watch {
         self.states.rotate_right(1);
         self.states[0] = state;
         self.fresh_states = if is_seen { 0 } else { self.fresh_states.saturating_add(1) };
+        self.repeats =
+            if self.fresh_states >= FRESH_STATES { 0 } else { self.repeats.saturating_add(is_seen.into()) };
         self.deadline.take_if(|_| self.fresh_states >= FRESH_STATES);
         is_seen
     }
