@@ -31,6 +31,25 @@ A second cliff follows from the count of threads. Each log that is applied stops
 | MB of `migrate --frequencies 48 --ramp 1` with a static loop, on 8 nodes | 180 | 67 |
 | Its faults | 2,200 | 660 |
 
+## Times
+
+`9522bfb4` against this and [3082](3082-rows-that-are-taken-back.md) together, in turn, on an idle virtual machine of 32 cores, with the `quick` build, 12 nodes of two threads, `--link 2ms,200M` and `restart`. The digests agreed.
+
+| | Before, s | After, s | Faults before; after |
+|---|---|---|---|
+| `migrate --frequencies 480 --ramp 1` with a static loop | 9.4, 6.8, 7.8 | 6.6, 7.6, 6.8 | 17,000 to 57,000; 5,900 to 6,900 |
+| `--frequencies 120` with a `critical` that may print, which only 3082 changes | 17.0, 14.0, 11.8 | 13.4, 11.1, 10.5 | 410,000 to 560,000; 44,000 to 46,000 |
+| `gradient --shots 96 --batch 48` | 5.6, 5.9, 6.0 | 5.8, 5.7, 6.0 | the same |
+| `solver --steps 60` | 6.8, 6.9, 6.7 | 6.8, 6.8, 7.0 | the same |
+
+The first two medians fell by 13 and 21%, but the ranges overlap. Nothing was run on real machines.
+
+## A poller that was none
+
+`migrate --traces 1000 --frequencies 20000` outlasts its delay of 12 s. It took 19.0 s, and 17.7 without its counter, and made 55 interrupts where 24 were due.
+One sighting in an old state had made a poller. The timer counts processor time, so a tick that settles a large log is probably followed at once by another, with the same registers.
+It now takes 32 sightings. In one run each of 23 s, on a loaded machine, that cut 56 interrupts to 27.
+
 ## What is left
 
 A log is still applied every 64 s at the latest, and each thread takes its turn for that. With thousands of threads those turns would fill the time.
