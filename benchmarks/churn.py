@@ -18,7 +18,7 @@ from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
-from many_machines import children, family
+from many_machines import children, kill
 
 SOURCE = Path(__file__).resolve().parent / "ticker.c"
 PATIENCE_S = 120
@@ -89,10 +89,6 @@ def churn(job: Job, options: argparse.Namespace, calm: float) -> None:
 
 def faults(job: Job, options: argparse.Namespace, calm: float) -> None:
     wardens, rack = children(job.process.pid), options.machines // RACKS
-
-    def kill(processes: list[int]) -> None:
-        for pid in [member for it in processes for member in family(it)]:
-            os.kill(pid, signal.SIGKILL)
 
     blows: dict[str, Callable[[], None]] = {
         "drain": lambda: job.steer("drain", [options.machines - 1]),

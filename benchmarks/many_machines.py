@@ -38,6 +38,13 @@ def family(pid: int) -> list[int]:
     return [pid, *(member for child in children(pid) for member in family(child))]
 
 
+def kill(processes: list[int]) -> None:
+    for pid in [member for it in processes for member in family(it)]:
+        # A child may have ended with its parent.
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
 def count(pid: int, what: str) -> int:
     return len(list(Path(f"/proc/{pid}/{what}").glob("*")))
 
@@ -94,9 +101,7 @@ def main() -> None:
         try:
             await_line("the workers run")
             await_line("took a checkpoint")
-            for warden in children(job.pid)[: options.machines // RACKS]:
-                for pid in family(warden):
-                    os.kill(pid, signal.SIGKILL)
+            kill(children(job.pid)[: options.machines // RACKS])
             tell("the first rack is killed")
             await_line("the workers run")
             await_line("took a checkpoint")
