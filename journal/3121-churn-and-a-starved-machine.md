@@ -41,3 +41,8 @@ Every checkpoint carried 2.7 GB. On average 3.6% of the time was stolen, in burs
 - Twice the job said that no checkpoint could be taken for now, since workers had not stood still in time. The regrouping followed within 3 s.
 
 The next step is still to take the new machine in at the drain's own restart. The job did that once, by chance, when a newcomer was already waiting.
+
+## 256 emulated machines
+
+`many_machines.py` ran three times on one quiet machine of 32 cores (`8d04a4c4`, the `quick` profile). Two runs started in 5.9 and 2.8 s, took a checkpoint, lost a rack of 16, ran again after 13.5 and 8.5 s, and gave the native digest. A warden had at most 23 threads.
+The third ended in the script itself, which sent SIGKILL to a child that had just died with its warden. The script is mended, and was then run only on 16.
