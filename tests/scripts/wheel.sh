@@ -14,4 +14,7 @@ threads=$repository/tests/programs/python/threads.py
 diff <(python "$threads") <(timeout 60 lockclock run -- python "$threads")
 lockclock-cc "$repository/tests/programs/counter.c" -llockclock
 [[ $(timeout 60 lockclock run --ranks 3 -- ./a.out 5) == "total 15" ]]
+# This command lacks the features of dependencies that only the tests switch on, and clang's sources take other paths in it.
+LOCKCLOCK_CC=clang lockclock-cc "$repository/tests/programs/counter.c" -llockclock
+[[ $(timeout 60 lockclock run --ranks 3 -- ./a.out 5) == "total 15" ]]
 echo "the wheel works"
