@@ -6,10 +6,13 @@ Two of five runs of the tests had failed, each on one intermittent test. Five mo
 
 ## What failed
 
+One of 10,608 runs of tests, over four commits. One of about 60,000 fresh seeds of the simulator. Two of about 2,900 random programs.
+
 | Test | Cause | What changed |
 |---|---|---|
 | Devito's storm | Every sandbox is a hard link to one `lockclock`, so each test that begins or ends moves its time of change. The storm's job runs it as a compiler. A fault between that and the next checkpoint rightly stopped the job. Two other tests had met this, and each had its own cure | `Sandbox::install_compiler` makes copies for all three |
 | The simulator's seed 220111 of `--ledgers --limits shrunk` | A wrong byte: see [3111](3111-a-window-under-a-bias.md) | The protocol |
+| The random programs 711731267534 and 711731267535 had not ended after 240 s | Probably starved: both ran at once, at the lowest priority, at a load of 130. They then passed 206 and 6 times | Nothing |
 
 ## The five that had no cause
 
@@ -25,6 +28,11 @@ Two of five runs of the tests had failed, each on one intermittent test. Five mo
 
 A thread read each pipe of a process, so a test that had learnt of an event from `status`, or from the process's end, could miss the line about it. Asking for the output now first takes what waits in the pipe. No failure was traced to this.
 The cases under Slurm were read for the same mistake, and none was found.
+
+## The slowest tests
+
+The hunt for planted bugs took 369 s on six threads, since 18 of its 91 remembered seeds had gone stale. With new ones it took 27 s on four, at a lower load.
+`threads_that_still_sync_do_not_undo_the_last_stores_before_exit` is left. It took over 400 s of its 1,200 at a load of 130.
 
 ## How to soak
 
