@@ -16,5 +16,8 @@ Any other function that is first looked up under the driver's lock would hang in
 Putting off blocks only a signal that has come, though such a thread then inherits that one. The loader gives no sign when constructors begin, so the wait lasts to the end of the load.
 A call of `sigaction` ends it sooner, since only a constructor can have made that, and it may go on to wait for its handler.
 
-**What remains.** A constructor that waits for a handler which was set before the load, and which no other thread can run, waits for ever.
-One whose signal goes to another thread that is waiting for a region waits out the 10 s.
+That was not enough: a constructor's `raise` returned before an older handler had run, without a word. The loader neither sends signals nor sleeps.
+So the wait also ends at a signal that the process has sent in the call just ended, or that interrupts a sleep. The registers show both.
+
+**What remains.** A constructor that spins until such a handler has run waits for ever, and so does one whose signal comes just before it sleeps.
+One whose signal goes to another thread that is waiting for a region waits out the 10 s. Another thread's `pthread_kill` that meets the end of one of the loader's calls is taken for a constructor's, so its handler may still crash if it uses a region.

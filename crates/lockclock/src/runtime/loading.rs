@@ -28,7 +28,7 @@ thread_local! {
 }
 
 /// Runs `load` with the regions closed. Loads take turns. The caller must be outside the runtime. Its handlers wait until the end, or
-/// until a constructor calls `sigaction`.
+/// until a constructor calls `sigaction`, sends a signal or is woken by one.
 pub fn watching<T>(watcher: Watcher, load: impl FnOnce() -> T) -> T {
     if !joined() || !has_region() {
         return load();

@@ -481,6 +481,11 @@ fn deliver(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
         // A threads program's trap would take those system calls for the program's, and publish in the middle of this step.
         return privately(|| defer(signal, info, context));
     }
+    // SAFETY: the kernel passes both.
+    if puts_off_handlers() && unsafe { is_awaited(&*info, &*context.cast()) } {
+        // The loader neither sleeps nor sends signals, so within a load this is a constructor.
+        set_relocating(false);
+    }
     if puts_off_handlers() && !CRASHES.contains(&signal) && is_handled(signal) {
         return privately(|| put_off(signal, info, context));
     }
@@ -642,13 +647,26 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     true
 }
 
-/// Whether the signal tells of something that another process has done.
-fn is_from_another_process(info: &siginfo_t) -> bool {
+/// Whether this process has sent the signal, if that names a sender.
+fn is_sent_by_self(info: &siginfo_t) -> Option<bool> {
     let names_sender =
         [libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL, libc::SI_MESGQ].contains(&info.si_code);
     // SAFETY: such a signal has that field.
-    names_sender && unsafe { info.si_pid() } != rustix::process::getpid().as_raw_pid()
+    names_sender.then(|| unsafe { info.si_pid() } == rustix::process::getpid().as_raw_pid())
+}
+
+/// Whether the signal tells of something that another process has done.
+fn is_from_another_process(info: &siginfo_t) -> bool {
+    is_sent_by_self(info) == Some(false)
         || [libc::SIGCHLD, libc::SIGIO, libc::SIGURG].contains(&info.si_signo)
+}
+
+/// Whether the signal has interrupted a sleep, or was sent by the call that has just ended. Its thread may then count on the handler.
+fn is_awaited(info: &siginfo_t, context: &libc::ucontext_t) -> bool {
+    let [rip, rcx, rax] =
+        [libc::REG_RIP, libc::REG_RCX, libc::REG_RAX].map(|it| context.uc_mcontext.gregs[it as usize]);
+    // A `syscall` has two bytes, and leaves its end in `rcx`. The kernel steps back over one that is to be made again.
+    rcx == rip + 2 || rcx == rip && (rax == -i64::from(libc::EINTR) || is_sent_by_self(info) == Some(true))
 }
 
 /// Has `hear` run before the handler of each such signal.
