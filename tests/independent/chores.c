@@ -6,6 +6,7 @@
  * Beside the lines of client.h, it records:
  *
  *     t counter  (about to draw)       T counter ticket      N counter value  (at the end)
+ *     j number  (of the section in which it is about to draw)      J  (that has been saved)
  *     e number  (about to exchange)    Y worker number  (what the exchange gave back)
  *     w number  (about to write to main's descriptor)        D number  (that has returned)
  *     P turn  (printed to main's stream, in a section that is saved)
@@ -48,7 +49,7 @@ static uint64_t add_one(uint64_t *counter) {
 /* Some tickets are drawn in the middle of a section, which must stay whole. */
 static void take_ticket(int may_lock) {
     int counter = draw(&me, COUNTERS), locked = !draw(&me, 4) && may_lock;
-    if (locked) acquire(&me, &stage.pairing), stage.pair[0]++, record(&me, "j\n");
+    if (locked) acquire(&me, &stage.pairing), record(&me, "j %lu\n", (unsigned long)++stage.pair[0]);
     record(&me, "t %d\n", counter);
     record(&me, "T %d %lu\n", counter, add_one(&stage.counters[counter]));
     if (!locked) return;

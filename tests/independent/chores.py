@@ -24,12 +24,13 @@ class Chores:
     def __init__(self, folder, finished=True):
         self.folder, self.finished, self.violations = Path(folder), finished, []
         self.lines = defaultdict(list)  # of each kind: the worker, and the line's numbers
+        self.unsaved: dict[int, tuple[int, dict[str, tuple[int, ...]]]] = {}  # a worker's open section: its number and lines
         for path in self.folder.rglob("*.record"):
             for kind, *words in rows(path):
                 if kind == "X":
                     self.violations.append((words[0], f"worker {path.stem}: {' '.join(words[1:])}"))
                 elif kind != "K":
-                    self.lines[kind].append((int(path.stem), *map(int, words)))
+                    self.add(kind, (int(path.stem), *map(int, words)))
         self.survivors = {worker for (worker,) in self.lines["E"]}
         for check in self.tickets, self.exchanges, self.writes, self.signals:
             check()
@@ -39,6 +40,25 @@ class Chores:
         names = {"T": "tickets", "Y": "exchanges", "D": "writes", "P": "prints", "G": "signals", "M": "stores"}
         self.figures = Counter({name: len(self.lines[kind]) for kind, name in names.items()})
 
+    def add(self, kind: str, line: tuple[int, ...]) -> None:
+        self.lines[kind].append(line)
+        if kind == "j":
+            self.unsaved[line[0]] = line[1], {}
+        elif kind == "J":
+            self.lines["saved"].append(self.unsaved.pop(line[0])[0])
+        elif line[0] in self.unsaved:
+            self.unsaved[line[0]][1][kind] = line
+
+    def undo_unsaved_tickets(self) -> None:
+        """A ticket shares the fate of its section, which was discarded if a saved one has its number. It was kept if it alone
+        has that number, and a saved one has a later. Otherwise it is in doubt."""
+        numbers = Counter(number for _, number in self.lines["j"])
+        for number, lines in self.unsaved.values():
+            is_kept = numbers[number] == 1 and number < max(self.lines["saved"], default=0)
+            for kind in "tT" if number in self.lines["saved"] else "" if is_kept else "T":
+                if kind in lines:
+                    self.lines[kind].remove(lines[kind])
+
     def refuse(self, promise, complaint, cases):
         self.violations += [(promise, f"{complaint}: {case}") for case in sorted(cases)[:3]]
 
@@ -47,6 +67,7 @@ class Chores:
         self.refuse(promise, f"{what}, but never begun", set(happened) - set(begun))
 
     def tickets(self):
+        self.undo_unsaved_tickets()
         drawn = [(counter, ticket) for _, counter, ticket in self.lines["T"] + self.lines["N"]]
         self.at_most_once("atomics", "a ticket was drawn", drawn, drawn)
         for _, counter, final in self.lines["N"]:

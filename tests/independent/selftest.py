@@ -330,6 +330,17 @@ def wrong_chores(build, folder):
         (records / name).write_bytes(text)
 
 
+def dead_holders_tickets(build, folder):
+    """A dead holder's ticket is dealt again if its section was discarded, and only then."""
+    trials = (1, 0, 1, None), (2, 1, 2, None), (2, 0, 1, "drawn twice"), (1, 1, 2, "wrong number")
+    for section, ticket, final, wanted in trials:
+        (folder / "0.record").write_text("j 1\nt 0\nT 0 0\n")
+        (folder / "1.record").write_text(f"j {section}\nt 0\nT 0 {ticket}\nJ\nN 0 {final}\nE\n")
+        (folder / "written").touch()
+        said = objection(judge_chores, folder, False)
+        require(wanted in said if wanted else not said, f"section {section} drew {ticket}, and the checker said: {said}")
+
+
 def survived_death(build, folder):
     """A job that goes on after a fault that should have ended it is noticed, and one that ends is still judged."""
     scenario = faults.Scenario("survivor", 1, machines=4, workers=4, fatal="kill-worker", client=ledger(seconds=2))
@@ -471,7 +482,7 @@ def teams_that_never_meet(build, folder):
 
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
-    short += (wrong_rumours, wrong_quilts_and_batons, wrong_images)
+    short += (dead_holders_tickets, wrong_rumours, wrong_quilts_and_batons, wrong_images)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, wrong_chains, wrong_regions, too_many_losses)
     long += (wrong_folios, wrong_gates_and_drawers, wrong_input)
