@@ -7,7 +7,7 @@ Emulated machines share their cores, so they cannot say.
 
 ## The method
 
-`46ae50d7`, built for release, with no option but `shotwem`'s, on 16 virtual machines of four cores, at least 2 ms apart. Times are of three rounds, from launch to exit, and every run is here.
+`991078e0`, built for release, with no option but `shotwem`'s, on 16 virtual machines of four cores, at least 2 ms apart. Times are of three rounds, from launch to exit, and every run is here.
 **One machine had 36% of its time stolen during the first native run, and was replaced** before any job ran. In the jobs 1 to 6% was stolen on average, and up to 27% on one machine. In the native runs it was under 1%.
 
 Every machine ran each program natively, 5 to 20 minutes before the jobs, and the rival is the median. `survey`'s time is 16 times that of 16 shots. After the jobs a shot took 5% longer.

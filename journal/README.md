@@ -519,3 +519,22 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [One migration through each interface](3042-one-migration-through-each-interface.md)
 - [Sixteen machines again](3043-sixteen-machines-again.md)
 - [Checking posted images, four hops and the new default from outside](3050-checking-posted-images-and-the-new-default.md)
+- [A clock across a file](3060-a-clock-across-a-file.md)
+- [What a short job lost at its end](3061-what-a-short-job-lost-at-its-end.md)
+- [Where a new file's time goes](3062-where-a-new-files-time-goes.md)
+- [Code that a rank gets unseen](3070-code-that-a-rank-gets-unseen.md)
+- [What else runs during a load](3072-what-else-runs-during-a-load.md)
+- [The yardsticks, built by clang](3080-the-yardsticks-built-by-clang.md)
+- [The cliff at five seconds](3081-the-cliff-at-five-seconds.md)
+- [What first touches wait for](3082-rows-that-are-taken-back.md)
+- [What Devito's steps paid for](3090-what-devitos-steps-paid-for.md)
+- [Numba's migration, timed](3091-numbas-migration-timed.md)
+- [A lock's first section](3100-a-locks-first-section.md)
+- [A busy node's small costs](3101-a-busy-nodes-small-costs.md)
+- [What a soak found before the release](3110-what-the-soak-found.md)
+- [A window under a bias](3111-a-window-under-a-bias.md)
+- [Sixty-four machines, for the release](3120-sixty-four-machines-for-the-release.md)
+- [Ten minutes of churn, and a starved machine](3121-churn-and-a-starved-machine.md)
+- [Sixteen machines, for the release](3122-sixteen-machines-for-the-release.md)
+- [The check of 0.5](3130-the-check-of-0.5.md)
+- [Installing the release](3140-installing-the-release.md)
