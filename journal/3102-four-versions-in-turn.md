@@ -1,6 +1,6 @@
 # Four versions in turn
 
-The first version, 0.3.0, 0.4.0 and this release were built with full link-time optimisation, and ran in turn, in three rounds, on one virtual machine of 32 EPYC cores. Each cell has the rounds in order. Every answer was right.
+The first version, 0.3.0, 0.4.0 and this release (`991078e0`) were built with full link-time optimisation, and ran in turn, in three rounds, on one virtual machine of 32 EPYC cores. Each cell has the rounds in order. Every answer was right.
 
 **The first two rounds were disturbed.** The machine's cores waited for their host for 616, 195 and 33 s in the three rounds, which each lasted about four minutes. So the third is the one to compare, and it is a single run.
 

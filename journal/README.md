@@ -32,7 +32,7 @@ The folder [bugs](bugs) has a short file for each bug that has been mended since
 22. [Which disk is right](47-which-disk-is-right.md): resuming from disks.
 23. [An oracle that makes programs race-free](11-the-oracle.md): how the simulator knows the right answer.
 24. [One queue of tests](2701-one-queue-of-tests.md): how the tests are run.
-25. [Where the main job's time goes](2883-where-the-time-goes-with-drafts.md): what is still slow.
+25. [Where the main job's time goes](2883-where-the-time-goes-with-drafts.md), and [sixteen machines](3122-sixteen-machines-for-the-release.md): what is still slow.
 
 ## Designs that were replaced
 
@@ -531,6 +531,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Numba's migration, timed](3091-numbas-migration-timed.md)
 - [A lock's first section](3100-a-locks-first-section.md)
 - [A busy node's small costs](3101-a-busy-nodes-small-costs.md)
+- [Four versions in turn](3102-four-versions-in-turn.md)
 - [What a soak found before the release](3110-what-the-soak-found.md)
 - [A window under a bias](3111-a-window-under-a-bias.md)
 - [Sixty-four machines, for the release](3120-sixty-four-machines-for-the-release.md)
