@@ -37,3 +37,8 @@ The hunt for planted bugs took 369 s on six threads, since 18 of its 91 remember
 ## How to soak
 
 One queue wastes its slots: they drain for each test that needs eight cores, and the simulator's tests, which cannot vary, take a sixth of the time. Two queues without those, one for the light tests and one for the heavy, ran about twice as many tests a minute, though the load had fallen too.
+
+## What only a fast machine shows
+
+A later run of the tests failed in the story `images`, with the right answer and 202 sections where under 50 were due. One thread made 24 posted sections, and a thread whose sections come under 10 ms apart takes the lock for its seventeenth, as it should.
+So the test failed when the machine was *fast*, which no soak under load can show: 1,200 runs under load all had 5 sections. At a high priority half of 60 runs took the lock. The threads now take turns at the extra addition, with the same bound, and 120 such runs had 5 each.

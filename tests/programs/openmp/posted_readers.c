@@ -27,7 +27,8 @@ static float sum_at(long i, int seeds) {
     return sum;
 }
 
-/* Each round's image is the next one's operand. */
+/* Each round's image is the next one's operand. Threads take turns to add that, since one whose sections follow quickly
+   takes the lock for its seventeenth. */
 static void images(void) {
     float *last = calloc(pixels, sizeof *last);
     for (int round = 0; round < ROUNDS; round++) {
@@ -36,7 +37,7 @@ static void images(void) {
         {
             float *part = filled(pixels, ME);
             add(image, part);
-            if (ME == 1) add(image, last);
+            if (ME == 1 + round % (TEAM - 1)) add(image, last);
             memset(part, 0, pixels * sizeof *part);
             free(part);
         }
