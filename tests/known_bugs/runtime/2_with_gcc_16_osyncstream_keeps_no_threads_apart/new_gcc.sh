@@ -1,0 +1,1 @@
+../../../harness/new_gcc.sh
