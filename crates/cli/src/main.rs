@@ -115,7 +115,7 @@ impl Command {
     /// Gives the exit status.
     fn execute(self) -> anyhow::Result<u8> {
         match self {
-            Self::Run { options, program } => launch::run(&allocation::enter(options)?, &program),
+            Self::Run { options, program } => allocation::run(options, |it| launch::run(&it, &program)),
             Self::Compiler(command) => command.execute(),
             Self::Status(options) => options.show(),
             Self::Top(choice) => top::watch(&choice),
@@ -134,7 +134,7 @@ impl Command {
             Self::ShowRest => nodes::leftovers::show(),
             Self::HoldInput => nodes::leftovers::hold(),
             Self::AnswerCalls => nodes::leftovers::answer(),
-            Self::Bench { bench, options } => bench::launch(&bench, allocation::enter(options)?),
+            Self::Bench { bench, options } => allocation::run(options, |it| bench::launch(&bench, it)),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),
         }

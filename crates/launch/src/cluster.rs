@@ -7,11 +7,13 @@ use crate::threads;
 use anyhow::{Context, anyhow, ensure};
 use lockclock_protocol::racks::Racks;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 /// Machines emulated when neither `--nodes` nor `--hosts` is given.
 const DEFAULT_MACHINES: u16 = 3;
+/// The most names that are looked up at once, each by a thread.
+const MOST_LOOKUPS: usize = 256;
 
 /// Which nodes this command starts, and how.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,10 +59,10 @@ impl Cluster {
             );
             Ok(cluster)
         } else if let Some(step) = step_of(options) {
-            let mut hosts = resolve(step.hosts()?)?;
-            let racks = slurm::racks().filter(|racks| hosts.iter().all(|it| racks.contains_key(&it.name)));
-            if let Some(racks) = racks.filter(|_| options.racks.is_none()) {
-                hosts.iter_mut().for_each(|it| it.rack = racks.get(&it.name).cloned());
+            let layout = step.layout();
+            let mut hosts = resolve(step.names()?.into_iter().map(|it| (it.clone(), layout.address_of(&it))).collect())?;
+            if options.racks.is_none() && hosts.iter().all(|it| layout.racks.contains_key(&it.name)) {
+                hosts.iter_mut().for_each(|it| it.rack = layout.racks.get(&it.name).cloned());
             }
             Ok(Self { hosts, role: Role::Task(step) })
         } else {
@@ -156,18 +158,21 @@ pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
     slurm::Step::current().filter(|_| options.hosts.is_none() && options.nodes.is_none())
 }
 
-/// Looks up pairs of a name and a network name, all at once. IPv4 is preferred.
+/// Looks up pairs of a name and a network name, each network name once. IPv4 is preferred.
 fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
-    let look_up = |(name, network_name): (String, String)| {
-        let found = (network_name.as_str(), 0).to_socket_addrs().into_iter().flatten();
-        let ip = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).with_context(|| {
+    let look_up = |name: &str| {
+        (name, 0).to_socket_addrs().into_iter().flatten().map(|address| address.ip()).min_by_key(IpAddr::is_ipv6)
+    };
+    let distinct = Vec::from_iter(BTreeSet::from_iter(names.iter().map(|(_, it)| it.as_str())));
+    let found = distinct.chunks(MOST_LOOKUPS).flat_map(|some| threads::side_by_side(some.iter().copied(), look_up));
+    let found = BTreeMap::from_iter(distinct.iter().copied().zip(found));
+    let host = |(name, network_name): &(String, String)| {
+        let ip = found[network_name.as_str()].with_context(|| {
             format!("cannot find the address of host {network_name}; check its name, or give its address")
         })?;
-        Ok(Host { name, network_name, ip, rack: None })
+        Ok(Host { name: name.clone(), network_name: network_name.clone(), ip, rack: None })
     };
-    let lookups: Vec<_> = names.into_iter().map(|pair| threads::spawn(move || look_up(pair))).collect();
-    let found = lookups.into_iter().map(|lookup| lookup.join().expect("a panic aborts"));
-    let hosts = found.collect::<anyhow::Result<Vec<Host>>>()?;
+    let hosts = names.iter().map(host).collect::<anyhow::Result<Vec<Host>>>()?;
     let alike = hosts.iter().all(|host| host.ip.is_ipv4() == hosts[0].ip.is_ipv4());
     ensure!(alike, "some hosts have only IPv4 addresses and some only IPv6; name them all by one kind");
     Ok(hosts)

@@ -1,5 +1,6 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
+use super::allocation::task;
 use super::pipeline::{PipedFile, written_file};
 use super::shape::Shape;
 use lockclock_node::seal::fingerprint;
@@ -44,6 +45,14 @@ pub struct Ends {
     pub is_relayed: bool,
     /// Its output goes to Slurm's process on this machine, which passes on only whole lines until the task ends.
     pub is_slurms: bool,
+    /// They are those of the command that has started this task's step.
+    pub are_commands: bool,
+}
+
+/// Whether the job's standard input and output are files, though a task of Slurm's may get them through pipes.
+pub fn are_files() -> [bool; 2] {
+    let own = || [0, 1].map(|number| fs::metadata(format!("/proc/self/fd/{number}")).is_ok_and(|it| it.is_file()));
+    task::commands_files().unwrap_or_else(own)
 }
 
 /// Whether this process's do.
@@ -60,13 +69,14 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
-        let step = super::slurm::Step::current();
+        let (step, are_commands) = (super::slurm::Step::current(), task::has_commands_streams());
         // `srun --unbuffered` gives each task a terminal, which is nobody's controlling one, wherever the output leads.
+        let is_direct = step.is_none() || are_commands;
         let is_terminal =
-            io::stdout().is_terminal() && (step.is_none() || rustix::termios::tcgetsid(io::stdout()).is_ok());
+            io::stdout().is_terminal() && (is_direct || rustix::termios::tcgetsid(io::stdout()).is_ok());
         let is_piped =
             kind.is_ok_and(|it| it.is_fifo() || it.is_socket()) || io::stdout().is_terminal() && !is_terminal;
-        let is_slurms = is_piped && step.is_some();
+        let is_slurms = is_piped && !is_direct;
         let step = step.filter(|it| it.machine == 0 && is_piped);
         let printer = step.and_then(|it| it.local_printer());
         let (output_file, appends) =
@@ -87,8 +97,9 @@ impl Ends {
             is_typed: io::stdin().is_terminal(),
             outputs,
             is_terminal,
-            is_relayed: is_piped && adjourns && super::slurm::is_step_of_batch_job(),
+            is_relayed: is_piped && !are_commands && adjourns && super::slurm::is_step_of_batch_job(),
             is_slurms,
+            are_commands,
         }
     }
 
@@ -109,7 +120,8 @@ pub struct InputFile {
 }
 
 impl InputFile {
-    fn own() -> Option<Self> {
+    /// This process's.
+    pub fn own() -> Option<Self> {
         const OWN: &str = "/proc/self/fd/0";
         let status = fs::metadata(OWN).ok().filter(|it| it.is_file())?;
         let start = rustix::fs::tell(io::stdin()).ok()?;

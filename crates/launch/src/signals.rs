@@ -7,6 +7,7 @@
 //! - This process serves one machine, and the rest of the job has had no such signal. That machine is shutting down.
 //! - It is a second Ctrl-C, or SIGQUIT.
 
+use super::allocation::task;
 use super::event::Interrupted;
 use crate::terminal::say;
 use crate::threads;
@@ -124,6 +125,7 @@ pub fn start(adjourns: bool) {
     let is_taken = |&signal: &i32| signal != SIGTERM || !adjourns;
     let taken = Vec::from_iter(user_signal::PASSED.into_iter().chain([SIGQUIT]).filter(is_taken));
     user_signal::block_only(&taken);
+    task::note_attending();
     threads::spawn(move || {
         loop {
             take(UserSignal::wait(&taken));
@@ -217,6 +219,7 @@ pub fn note_for_job(signal: i32) {
 
 /// To be told of the first SIGTERM that asks for a last checkpoint. No absent program can give one, and the one before is on the disks.
 pub fn note_adjourning() {
+    task::note_signal(SIGTERM);
     // Without a free thread it waits as long as the job does.
     let _ = threads::spawn_within(Duration::ZERO, || {
         loop {
@@ -275,6 +278,7 @@ pub fn let_overtake() {
 
 fn take(signal: UserSignal) {
     let (number, actions) = (signal.number, state().actions.clone());
+    task::note_signal(number);
     if number == SIGQUIT {
         return interrupt(number);
     } else if !signal.asks_for_end() {

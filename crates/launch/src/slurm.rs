@@ -2,17 +2,21 @@
 
 use anyhow::Context;
 use lockclock_node::seal::{JobKey, random};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
+use std::time::Duration;
+use std::{env, fs, thread};
 
 /// The user's standing secret, below the home directory, which a cluster's machines share.
 const KEY_FILE: &str = ".config/lockclock/key";
 /// Slurm numbers its own steps, such as an interactive shell's, from here up.
 const FIRST_SPECIAL_STEP: u32 = 0xFFFF_FFF0;
+/// What Slurm's commands say if the controller has had no time for them, and the least waits before each further try.
+const BUSY: [&str; 3] = ["timed out", "Zero Bytes", "temporarily unavailable"];
+const RETRY_GAPS_MS: [u64; 4] = [250, 1000, 2000, 4000];
 
 /// The `srun` that started this process.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -26,19 +30,71 @@ pub struct Step {
     pub is_first_task: bool,
 }
 
-/// What it prints. A container may not have it.
+/// Where machines are, by their names in Slurm. It lacks what Slurm will not say.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct Layout {
+    /// Their names on the network.
+    addresses: HashMap<String, String>,
+    /// Their lowest switches, or their blocks.
+    pub racks: HashMap<String, String>,
+}
+
+impl Layout {
+    /// That of the machines in this list.
+    pub fn ask(list: &str) -> Self {
+        let records = scontrol(&["--oneliner", "show", "node", list]).unwrap_or_default();
+        let address = |record| Some((field(record, "NodeName")?.into(), field(record, "NodeAddr")?.into()));
+        let mut racks = racks_in(&scontrol(&["show", "topology"]).unwrap_or_default());
+        let names = HashSet::<String>::from_iter(super::hostlist::expand(list).unwrap_or_default());
+        racks.retain(|name, _| names.contains(name));
+        Self { addresses: records.lines().filter_map(address).collect(), racks }
+    }
+
+    /// A machine's name on the network.
+    pub fn address_of(&self, name: &str) -> String {
+        self.addresses.get(name).map_or(name, String::as_str).into()
+    }
+}
+
+/// What one of Slurm's commands prints, or its complaint. A controller that is too busy to answer is asked again.
+fn ask(command: &str, arguments: &[&str]) -> Result<String, String> {
+    let mut gaps = RETRY_GAPS_MS.into_iter();
+    loop {
+        let output = Command::new(command).args(arguments).output();
+        let output = output.map_err(|error| format!("cannot run {command}: {error}"))?;
+        if output.status.success() {
+            return Ok(String::from_utf8_lossy(&output.stdout).into_owned());
+        }
+        let complaint = String::from_utf8_lossy(&output.stderr).trim().to_owned();
+        match gaps.next().filter(|_| BUSY.iter().any(|it| complaint.contains(it))) {
+            // All machines may have been refused at once.
+            Some(gap) => thread::sleep(Duration::from_millis(gap + u64::from_le_bytes(random()) % gap)),
+            None => return Err(complaint),
+        }
+    }
+}
+
+/// A container may not have it.
 fn scontrol(arguments: &[&str]) -> Option<String> {
-    let output = Command::new("scontrol").args(arguments).output().ok()?;
-    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
+    ask("scontrol", arguments).ok()
+}
+
+/// The list of the allocation's machines. Its variables still name those that Slurm has lost since the script began.
+pub fn machines_left() -> Option<String> {
+    let job = env::var("SLURM_JOB_ID").ok()?;
+    let records = scontrol(&["--oneliner", "show", "job", &job]).unwrap_or_default();
+    // The number of an array's last task stands for all of them too.
+    let own = records.lines().find(|it| field(it, "JobId") == Some(&job));
+    own.and_then(|it| field(it, "NodeList")).map(String::from).or_else(|| env::var("SLURM_JOB_NODELIST").ok())
+}
+
+/// Has Slurm send a signal to every process of a step.
+pub fn signal_step(step: &str, signal: i32) -> Result<(), String> {
+    ask("scancel", &[&format!("--signal={signal}"), step]).map(drop)
 }
 
 fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
     record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
-}
-
-/// The lowest switch or the block of each machine, unless Slurm will not say.
-pub fn racks() -> Option<HashMap<String, String>> {
-    scontrol(&["show", "topology"]).map(|it| racks_in(&it))
 }
 
 fn racks_in(topology: &str) -> HashMap<String, String> {
@@ -129,13 +185,9 @@ impl Step {
         super::hostlist::expand(&self.node_list)
     }
 
-    /// Each machine's name in Slurm, and its name on the network.
-    pub fn hosts(&self) -> anyhow::Result<Vec<(String, String)>> {
-        let records = scontrol(&["--oneliner", "show", "node", &self.node_list]).unwrap_or_default();
-        let address = |record| field(record, "NodeName").zip(field(record, "NodeAddr"));
-        let addresses: HashMap<_, _> = records.lines().filter_map(address).collect();
-        let with_address = |name: String| (name.clone(), addresses.get(&*name).map_or(name, |&it| it.into()));
-        Ok(self.names()?.into_iter().map(with_address).collect())
+    /// Where they are.
+    pub fn layout(&self) -> Layout {
+        crate::allocation::task::layout().cloned().unwrap_or_else(|| Layout::ask(&self.node_list))
     }
 
     /// Why the loss of one machine would make Slurm end the whole step, if it would.

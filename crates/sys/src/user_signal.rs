@@ -160,6 +160,11 @@ impl UserSignal {
         Self { is_typed: false, ..self }
     }
 
+    /// The process that has sent it, or 0 for the kernel.
+    pub fn sender(self) -> u32 {
+        self.sender as u32
+    }
+
     /// Whether it is one of [`ENDING`].
     pub fn asks_for_end(self) -> bool {
         ENDING.contains(&self.number)

@@ -31,7 +31,7 @@ use lockclock_launch::setting::Setting;
 use lockclock_launch::signals::{self, Scope};
 use lockclock_launch::status::picture::Picture;
 use lockclock_launch::status::socket;
-use lockclock_launch::stdin::{self, Appetite};
+use lockclock_launch::stdin;
 use lockclock_launch::steering::{self, Asker, Request};
 use lockclock_launch::stopwatch::Stopwatch;
 use lockclock_launch::surroundings::Surroundings;
@@ -235,12 +235,10 @@ impl<'a> Head<'a> {
         let (readers, signalled, interrupted) = (wardens.clone(), wardens.clone(), wardens.clone());
         let (pass_on, events) = (move |signal| signalled.tell_all(&Down::Signal(signal)), events.clone());
         signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, &interrupted, signal));
-        // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
-        let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         if !is_heir {
             input::read(
                 setting.ends.input.as_ref(),
-                if resumes { Appetite::Eager } else { Appetite::Sparing },
+                input::appetite(setting),
                 setting.data.is_some(),
                 move |offset, bytes, rest| {
                     readers.tell_all(&Down::Input(offset, bytes.to_vec().into(), rest))

@@ -4,6 +4,7 @@ use super::run::{Feed, SIGNALLING_TIME};
 use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use lockclock_launch::ends::InputFile;
+use lockclock_launch::setting::Setting;
 use lockclock_launch::stdin::{self, Appetite};
 use lockclock_launch::threads;
 use lockclock_protocol::restart::{Driver, Note, Over, Record, Rest, Source};
@@ -136,13 +137,18 @@ pub fn note_source(warden: &Warden) {
     warden.with(|state| state.logic.input.source = Some(Source { description, stamp, is_typed }));
 }
 
+/// How a command's own input is read. A job that resumes must compare it with the checkpoint's before the program can ask for any.
+pub fn appetite(setting: &Setting) -> Appetite {
+    if setting.data.as_ref().is_some_and(|it| it.resume) { Appetite::Eager } else { Appetite::Sparing }
+}
+
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
     note_source(warden);
     let keeper = warden.clone();
     read(
         warden.setting.ends.input.as_ref(),
-        Appetite::Eager,
+        if warden.setting.ends.are_commands { appetite(&warden.setting) } else { Appetite::Eager },
         warden.folder.is_some(),
         move |offset, bytes, rest| keeper.with(|state| state.logic.input.add(offset, bytes, rest)),
     );

@@ -12,7 +12,7 @@ use lockclock_launch::status::socket;
 use lockclock_launch::supervisor::{self, Supervisor};
 use lockclock_launch::terminal::{self, say};
 use lockclock_launch::turns::Turn;
-use lockclock_launch::{ends, idle, logging, nodes, preflight, record, startup, stdin};
+use lockclock_launch::{allocation, ends, idle, logging, nodes, preflight, record, startup, stdin};
 use lockclock_node::program::find_program;
 use lockclock_protocol::job::{Ending, Mode};
 use std::ffi::OsString;
@@ -95,6 +95,7 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
     stdin::leave_rest()
         .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));
     let status = outcome.ending.status;
+    allocation::task::note_end(&outcome, setting.checkpoints.is_some());
     report.deliver(outcome)?;
     // A refusal changes nothing.
     if ![0, Ending::FAILED].contains(&status) {

@@ -34,7 +34,6 @@ use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::Rewrite;
 use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE, NO_INPUT_VARIABLE};
 use output::{Stream, Style};
-use rustix::fs::FileType;
 use sink::Sink;
 use std::collections::BTreeSet;
 use std::env;
@@ -118,9 +117,7 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
     let tagged = setting.tags_output.then(|| (TAGGED_VARIABLE.into(), "1".into()));
     let no_input = super::stdin::was_closed().then(|| (NO_INPUT_VARIABLE.into(), "1".into()));
-    let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];
-    let are_files =
-        statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
+    let are_files = super::ends::are_files();
     let files: String =
         ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
     let own = || {

@@ -90,7 +90,7 @@ fn adjourn(term: &Term) {
 /// The file that takes this machine's output, if one is known to.
 pub fn destination(warden: &Warden) -> Option<Destination<'_>> {
     let ends = &warden.setting.ends;
-    let is_for_all = warden.streams == Streams::Heads || ends.is_slurms;
+    let is_for_all = warden.streams == Streams::Heads || ends.is_slurms || ends.are_commands;
     let (name, length) = ends.output_file.as_ref()?;
     Some(Destination { name, length: *length, disks: (!is_for_all).then_some(warden.me.disks) })
 }

@@ -1,54 +1,39 @@
 //! The machines that a scheduler has given to a batch script. A command that names no others uses those, as `mpirun` does.
+//!
+//! Under Slurm the command stays as the [`parent`] of an `srun`, which starts the same command as a [`task`] on each machine.
+//! `srun` would turn files into pipes, answer SIGTERM with SIGKILL, and fail for a machine that the job has outlived. So streams,
+//! signals and status go round it.
+
+mod handover;
+mod parent;
+pub mod task;
 
 use crate::options::RunOptions;
 use crate::slurm::{self, Step};
 use crate::terminal::say;
-use anyhow::{Context, bail};
+use anyhow::bail;
 use lockclock_sys::ancestry;
 use std::env;
-use std::os::unix::process::{CommandExt, parent_id};
-use std::process::Command;
+use std::os::unix::process::parent_id;
 
 /// PBS and LSF name a file of the job's hosts in these.
 const HOST_FILES: [&str; 2] = ["PBS_NODEFILE", "LSB_DJOB_HOSTFILE"];
-/// One task on each machine, with all of its cores and this environment, in a step that outlives any of them.
-const STEP_OPTIONS: [&str; 9] = [
-    "--ntasks-per-node=1",
-    "--whole",
-    "--overlap",
-    "--cpu-bind=none",
-    "--export=ALL",
-    "--no-kill",
-    "--kill-on-bad-exit=0",
-    "--wait=0",
-    "--",
-];
 
-/// Gives the options with the allocation's hosts. In Slurm's, this process becomes an `srun` of the same command instead.
-/// It must have no other thread yet.
-pub fn enter(mut options: RunOptions) -> anyhow::Result<RunOptions> {
+/// Has `run` run the job with the allocation's hosts, in this process or in the tasks of a step. Gives the job's exit status.
+/// The process must have no other thread yet.
+pub fn run(mut options: RunOptions, run: impl FnOnce(RunOptions) -> anyhow::Result<u8>) -> anyhow::Result<u8> {
     if options.hosts.is_some() || options.nodes.is_some() || options.link.is_some() {
-        return Ok(options);
+        return run(options);
     }
     if let Some(step) = Step::current() {
+        task::begin(&step)?;
         if options.ranks.is_none() && step.names()?.len() > 1 {
             widen_team(&step);
         }
-        return Ok(options);
+        return run(options).inspect_err(task::note_failure);
     }
-    if let Some(machines @ 2..) = env::var("SLURM_JOB_NUM_NODES").ok().and_then(|it| it.parse::<u32>().ok()) {
-        let error = Command::new("srun")
-            .args([format!("--nodes={machines}"), format!("--ntasks={machines}")])
-            .args(STEP_OPTIONS)
-            .arg(env::current_exe()?)
-            .args(env::args_os().skip(1))
-            .exec();
-        return Err(error).with_context(|| {
-            format!(
-                "cannot run srun, to use the {machines} machines of this allocation; put srun in front of the container, \
-                 or give --nodes to emulate machines on this one"
-            )
-        });
+    if let Some(machines @ 2..) = env::var("SLURM_JOB_NUM_NODES").ok().and_then(|it| it.parse::<usize>().ok()) {
+        return parent::run(machines);
     }
     let is_slurms = || ancestry::line_of(parent_id() as i32).any(|it| slurm::is_step_daemon(it as u32));
     if env::var_os("SLURM_JOB_ID").is_none() && is_slurms() {
@@ -64,7 +49,7 @@ pub fn enter(mut options: RunOptions) -> anyhow::Result<RunOptions> {
             options.hosts = Some(list);
         }
     }
-    Ok(options)
+    run(options)
 }
 
 /// Most scripts give OpenMP Slurm's count of one machine's cores, and mean all that they have. The whole team would fit on the first.
