@@ -18,8 +18,8 @@ class Remote(Rig):
         self.work.mkdir(parents=True)
 
     def command(self, *words, **options):
-        streams = dict(stdout=open(f"{self.dir}/out", "ab"), stderr=open(f"{self.dir}/err", "ab"))
-        return self.start([self.lockclock, words[0], "--name", self.name, *words[1:]], cwd=self.work, **streams, **options)
+        with open(f"{self.dir}/out", "ab") as out, open(f"{self.dir}/err", "ab") as err:
+            return self.start([self.lockclock, words[0], "--name", self.name, *words[1:]], cwd=self.work, stdout=out, stderr=err, **options)
 
     def job(self, hosts, *options):
         return self.command("run", "--hosts", ",".join(hosts), "--workers-per-node", 1, *options, "--", self.program, self.steps)

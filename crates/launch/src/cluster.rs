@@ -60,7 +60,8 @@ impl Cluster {
             Ok(cluster)
         } else if let Some(step) = step_of(options) {
             let layout = step.layout();
-            let mut hosts = resolve(step.names()?.into_iter().map(|it| (it.clone(), layout.address_of(&it))).collect())?;
+            let mut hosts =
+                resolve(step.names()?.into_iter().map(|it| (it.clone(), layout.address_of(&it))).collect())?;
             if options.racks.is_none() && hosts.iter().all(|it| layout.racks.contains_key(&it.name)) {
                 hosts.iter_mut().for_each(|it| it.rack = layout.racks.get(&it.name).cloned());
             }
@@ -161,10 +162,16 @@ pub fn step_of(options: &RunOptions) -> Option<slurm::Step> {
 /// Looks up pairs of a name and a network name, each network name once. IPv4 is preferred.
 fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
     let look_up = |name: &str| {
-        (name, 0).to_socket_addrs().into_iter().flatten().map(|address| address.ip()).min_by_key(IpAddr::is_ipv6)
+        (name, 0)
+            .to_socket_addrs()
+            .into_iter()
+            .flatten()
+            .map(|address| address.ip())
+            .min_by_key(IpAddr::is_ipv6)
     };
     let distinct = Vec::from_iter(BTreeSet::from_iter(names.iter().map(|(_, it)| it.as_str())));
-    let found = distinct.chunks(MOST_LOOKUPS).flat_map(|some| threads::side_by_side(some.iter().copied(), look_up));
+    let found =
+        distinct.chunks(MOST_LOOKUPS).flat_map(|some| threads::side_by_side(some.iter().copied(), look_up));
     let found = BTreeMap::from_iter(distinct.iter().copied().zip(found));
     let host = |(name, network_name): &(String, String)| {
         let ip = found[network_name.as_str()].with_context(|| {

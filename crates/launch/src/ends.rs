@@ -51,7 +51,8 @@ pub struct Ends {
 
 /// Whether the job's standard input and output are files, though a task of Slurm's may get them through pipes.
 pub fn are_files() -> [bool; 2] {
-    let own = || [0, 1].map(|number| fs::metadata(format!("/proc/self/fd/{number}")).is_ok_and(|it| it.is_file()));
+    let own =
+        || [0, 1].map(|number| fs::metadata(format!("/proc/self/fd/{number}")).is_ok_and(|it| it.is_file()));
     task::commands_files().unwrap_or_else(own)
 }
 

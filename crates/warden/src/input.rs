@@ -154,6 +154,18 @@ pub fn keep_own(warden: &Arc<Warden>) {
     );
 }
 
+/// Sends the head all that this warden has, which is all that it will ever have.
+pub fn give_to_head(warden: &Warden) {
+    let (length, rest) =
+        warden.with(|state| (state.logic.input.bytes().len(), state.logic.input.rest().clone()));
+    for offset in (0..length).step_by(PIECE_BYTES) {
+        let piece =
+            warden.with(|state| state.logic.input.bytes()[offset..length.min(offset + PIECE_BYTES)].to_vec());
+        tell(&Up::Input(offset, piece.into(), Rest::Awaited));
+    }
+    tell(&Up::Input(length, Vec::new().into(), rest));
+}
+
 /// Sends all that this member has, or comes to have, to every other.
 pub fn spread(term: &Term) -> Result<(), Over> {
     if term.warden.streams == Streams::Own {

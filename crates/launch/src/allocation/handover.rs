@@ -97,10 +97,15 @@ mod tests {
     #[test]
     fn reports_are_found_wherever_the_stream_is_cut() {
         let mark = "\u{1}abc";
-        let stream = format!("half a line{}\u{1}ab\n{}\u{1}", Report::Signalled(10).line(mark), Report::InputAt(7).line(mark));
+        let stream = format!(
+            "half a line{}\u{1}ab\n{}\u{1}",
+            Report::Signalled(10).line(mark),
+            Report::InputAt(7).line(mark)
+        );
         for size in 1..=stream.len() {
             let (mut sieve, mut rest) = (Sieve::new(mark), Vec::new());
-            let reports = Vec::from_iter(stream.as_bytes().chunks(size).flat_map(|it| sieve.sift(it, &mut rest)));
+            let reports =
+                Vec::from_iter(stream.as_bytes().chunks(size).flat_map(|it| sieve.sift(it, &mut rest)));
             sieve.finish(&mut rest).unwrap();
             assert_eq!(reports, [Report::Signalled(10), Report::InputAt(7)]);
             assert_eq!(rest, b"half a line\x01ab\n\x01");

@@ -21,7 +21,10 @@ const HOST_FILES: [&str; 2] = ["PBS_NODEFILE", "LSB_DJOB_HOSTFILE"];
 
 /// Has `run` run the job with the allocation's hosts, in this process or in the tasks of a step. Gives the job's exit status.
 /// The process must have no other thread yet.
-pub fn run(mut options: RunOptions, run: impl FnOnce(RunOptions) -> anyhow::Result<u8>) -> anyhow::Result<u8> {
+pub fn run(
+    mut options: RunOptions,
+    run: impl FnOnce(RunOptions) -> anyhow::Result<u8>,
+) -> anyhow::Result<u8> {
     if options.hosts.is_some() || options.nodes.is_some() || options.link.is_some() {
         return run(options);
     }
@@ -32,7 +35,8 @@ pub fn run(mut options: RunOptions, run: impl FnOnce(RunOptions) -> anyhow::Resu
         }
         return run(options).inspect_err(task::note_failure);
     }
-    if let Some(machines @ 2..) = env::var("SLURM_JOB_NUM_NODES").ok().and_then(|it| it.parse::<usize>().ok()) {
+    if let Some(machines @ 2..) = env::var("SLURM_JOB_NUM_NODES").ok().and_then(|it| it.parse::<usize>().ok())
+    {
         return parent::run(machines);
     }
     let is_slurms = || ancestry::line_of(parent_id() as i32).any(|it| slurm::is_step_daemon(it as u32));

@@ -9,14 +9,16 @@ use crate::terminal::say;
 use crate::threads;
 use anyhow::Context;
 use lockclock_node::seal::random;
-use lockclock_sys::descriptor::send_file;
+use lockclock_sys::descriptor::{peers_process, send_file};
 use lockclock_sys::user_signal::{self, DELAY, PASSED, UserSignal, is_ignored};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
-use signal_hook::consts::{SIGHUP, SIGQUIT};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal, set_parent_process_death_signal,
+};
+use signal_hook::consts::{SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2};
 use signal_hook::low_level::emulate_default_handler;
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, ChildStderr, ChildStdin, Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -44,6 +46,8 @@ const SPREAD: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct Heard {
     step: Option<String>,
+    /// The first task's process, if that runs on this machine.
+    local_task: Option<OwnedFd>,
     /// When each signal last reached the step.
     signals: BTreeMap<i32, Instant>,
     /// The signal for which the step was given up before it had begun.
@@ -55,7 +59,8 @@ struct Heard {
 impl Heard {
     /// The job's status, where `srun` has given the worst of its tasks'. A task that the job has outlived does not count.
     fn status(&self, sruns: u8) -> u8 {
-        let is_whole = self.ends.iter().any(|(_, witnesses)| witnesses.is_some_and(|it| it <= self.ends.len()));
+        let is_whole =
+            self.ends.iter().any(|(_, witnesses)| witnesses.is_some_and(|it| it <= self.ends.len()));
         match self.ends.iter().map(|&(status, _)| status).max() {
             Some(status) if status != 0 || is_whole => status,
             _ => sruns,
@@ -82,9 +87,10 @@ pub fn run(machines: usize) -> anyhow::Result<u8> {
     let layout = list.as_deref().map(Layout::ask).unwrap_or_default();
     let signals = Vec::from_iter(PASSED.into_iter().chain([SIGQUIT]));
     user_signal::block_only(&signals);
+    let shared = Arc::<Shared>::default();
     let handover = Handover {
         mark: format!("\u{1}{:032x}", u128::from_le_bytes(random())),
-        socket: offer_streams()?,
+        socket: offer_streams(shared.clone())?,
         input: InputFile::own(),
         are_files: ends::are_files(),
         is_typed: io::stdin().is_terminal(),
@@ -98,7 +104,6 @@ pub fn run(machines: usize) -> anyhow::Result<u8> {
              or give --nodes to emulate machines on this one"
         )
     })?;
-    let shared = Arc::<Shared>::default();
     attend(signals, Pid::from_child(&srun), shared.clone());
     let (input, errors) = srun.stdin.take().zip(srun.stderr.take()).expect("both are pipes");
     follow(errors, input, Sieve::new(&handover.mark), &shared);
@@ -111,9 +116,11 @@ pub fn run(machines: usize) -> anyhow::Result<u8> {
     Ok(heard.status(status.code().or(status.signal().map(|it| 128 + it)).expect("it has ended") as u8))
 }
 
-/// Gives the standard streams to the first of this user's processes that asks at the socket, whose name it gives.
-fn offer_streams() -> io::Result<String> {
-    socket::listen_as(SOCKET_KIND, "", |task| {
+/// Gives the standard streams to the task that asks at a socket, whose name it gives.
+fn offer_streams(shared: Arc<Shared>) -> io::Result<String> {
+    socket::listen_as(SOCKET_KIND, "", move |task| {
+        shared.lock().local_task =
+            peers_process(&task).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
         let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
         // The task says so itself if they have not come.
         let _are_sent = streams.into_iter().try_for_each(|it| send_file(task.as_fd(), it));
@@ -150,7 +157,10 @@ fn follow(mut errors: ChildStderr, input: ChildStdin, mut sieve: Sieve, shared: 
                 Report::Begun(step) => shared.lock().step = Some(step),
                 Report::WantsInput(wants) => input.take().filter(|_| wants).into_iter().for_each(pass_input),
                 Report::InputAt(offset) => rustix::fs::seek(io::stdin(), rustix::fs::SeekFrom::Start(offset))
-                    .map_or_else(|error| say(format_args!("cannot move on in standard input: {error}")), drop),
+                    .map_or_else(
+                        |error| say(format_args!("cannot move on in standard input: {error}")),
+                        drop,
+                    ),
                 Report::Signalled(number) => _ = shared.lock().signals.insert(number, Instant::now()),
                 Report::Ended { status, witnesses } => shared.lock().ends.push((status, witnesses)),
             }
@@ -191,7 +201,8 @@ fn attend(signals: Vec<i32>, srun: Pid, shared: Arc<Shared>) {
         let mut last = None;
         for (signal, came) in taken {
             // `timeout` signals its child and then their group.
-            let is_repeat = last.replace((signal, came)).is_some_and(|(it, then)| it == signal && came < then + DELAY);
+            let is_repeat =
+                last.replace((signal, came)).is_some_and(|(it, then)| it == signal && came < then + DELAY);
             let is_idle = [SIGHUP, SIGQUIT].contains(&signal.number) && is_ignored(signal.number);
             if !is_repeat && !is_idle {
                 pass_on(signal, came, srun, &shared);
@@ -204,9 +215,22 @@ fn attend(signals: Vec<i32>, srun: Pid, shared: Arc<Shared>) {
 fn pass_on(signal: UserSignal, came: Instant, srun: Pid, shared: &Shared) {
     // At a time limit Slurm signals the step too, but not for `--signal=B:`.
     let patience = if slurm::is_step_daemon(signal.sender()) { SPREAD } else { Duration::ZERO };
-    let lacks_it = |heard: &mut Heard| heard.signals.get(&signal.number).is_none_or(|&it| it + patience < came);
-    let (heard, waited) = shared.changed.wait_timeout_while(shared.lock(), patience, lacks_it).expect("a panic aborts");
+    let lacks_it =
+        |heard: &mut Heard| heard.signals.get(&signal.number).is_none_or(|&it| it + patience < came);
+    let (heard, waited) =
+        shared.changed.wait_timeout_while(shared.lock(), patience, lacks_it).expect("a panic aborts");
     if !patience.is_zero() && !waited.timed_out() {
+        return;
+    }
+    // One task can pass on a signal that asks for no end, which then spares the program's children.
+    let task = heard
+        .local_task
+        .as_ref()
+        .filter(|_| heard.step.is_some() && [SIGUSR1, SIGUSR2].contains(&signal.number));
+    if task
+        .zip(Signal::from_named_raw(signal.number))
+        .is_some_and(|(task, it)| pidfd_send_signal(task, it).is_ok())
+    {
         return;
     }
     let step = heard.step.clone();
@@ -230,7 +254,8 @@ mod tests {
 
     #[test]
     fn a_lost_task_fails_the_job_only_if_that_has_not_outlived_it() {
-        let status = |ends: &[(u8, Option<usize>)]| Heard { ends: ends.into(), ..Heard::default() }.status(137);
+        let status =
+            |ends: &[(u8, Option<usize>)]| Heard { ends: ends.into(), ..Heard::default() }.status(137);
         assert_eq!(status(&[(0, Some(2)), (0, Some(2))]), 0);
         assert_eq!(status(&[(0, Some(3)), (0, Some(3))]), 137);
         assert_eq!(status(&[(0, None), (0, None)]), 137);

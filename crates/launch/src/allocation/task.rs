@@ -122,7 +122,8 @@ pub fn note_end(outcome: &Outcome, output_is_held: bool) {
     }
     if !outcome.has_left {
         let members = outcome.picture.as_ref().map(|picture| {
-            BTreeSet::from_iter(picture.nodes.iter().filter(|it| it.state == State::Up).map(|it| it.machine)).len()
+            BTreeSet::from_iter(picture.nodes.iter().filter(|it| it.state == State::Up).map(|it| it.machine))
+                .len()
         });
         let witnesses = if output_is_held { Some(1) } else { members };
         report(&Report::Ended { status: outcome.ending.status as u8, witnesses });

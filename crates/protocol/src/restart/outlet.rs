@@ -4,6 +4,7 @@
 //!
 //! Why it is safe. Only initiators hand output on, and each has its incarnation's number on disk before it does. One that leaves nothing in doubt
 //! writes that with its number, when the job has ended. This counts only in the very next incarnation. No record means doubt.
+//! If a head and its initiator are both lost, all is in doubt that was due when the head went.
 
 use super::Agreement;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,10 @@ pub struct Outlet {
     /// How many heads it has lost, and whether it has none now.
     lost_readers: u32,
     is_unattended: bool,
+    /// Where the output ends that was due when it last lost one. No initiator can have handed more to that head.
+    due_to_lost_reader: u64,
+    /// So much of that may have been handed on by an initiator that is lost too.
+    offered_by_lost: u64,
 }
 
 impl Outlet {
@@ -50,9 +55,20 @@ impl Outlet {
             (number, leads.then(|| since.unwrap_or(number)), false);
     }
 
-    /// Notes that its head has gone.
-    pub fn lose_reader(&mut self) {
+    /// Notes that its head has gone, while the output up to `due` was in a checkpoint.
+    pub(super) fn lose_reader(&mut self, due: u64) {
         (self.lost_readers, self.is_unattended) = (self.lost_readers + 1, true);
+        self.due_to_lost_reader = due;
+    }
+
+    /// Notes that it follows an initiator that was lost, from a checkpoint whose output ends at `due`.
+    pub(super) fn succeed_lost(&mut self, due: u64) {
+        self.offered_by_lost = due.min(self.due_to_lost_reader);
+    }
+
+    /// Where the output ends that a lost initiator may have handed to a lost head.
+    pub fn offered_by_lost(&self) -> u64 {
+        self.offered_by_lost
     }
 
     /// Notes that another has come, to which all must be offered again that is not known to have been shown.

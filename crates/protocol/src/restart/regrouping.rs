@@ -260,6 +260,11 @@ impl State {
         outcome
     }
 
+    /// Gives that up, so that this spare's next try has its probation.
+    pub fn withdraw_join(&mut self) {
+        self.is_urged = false;
+    }
+
     /// Whether this warden has left the job in good order, and is no longer needed.
     pub fn may_go(&self) -> bool {
         self.is_dismissed && self.running().is_some()

@@ -289,6 +289,13 @@ impl State {
         !self.is_barred() && self.agreement.is_with_majority(now)
     }
 
+    /// Notes that this warden's head has gone. A checkpoint that has only been proposed here may have been committed.
+    pub fn lose_reader(&mut self) {
+        let manifests = self.heritage.iter().map(|it| &it.manifest).chain(&self.run.proposal);
+        let due = manifests.map(|it| it.output_offset + it.due_output().len() as u64).max();
+        self.outlet.lose_reader(due.unwrap_or(0));
+    }
+
     pub(super) fn owes_output(&self) -> bool {
         self.heritage.as_ref().is_some_and(|it| it.manifest.footprint.owes_output())
     }

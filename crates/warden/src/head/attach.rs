@@ -2,12 +2,13 @@
 
 use super::bookmark::{Bookmark, Counts};
 use crate::attachment::{COMMAND, Call, Description};
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail};
 use lockclock_launch::cluster::Role;
 use lockclock_launch::nodes::{logins, ssh};
 use lockclock_launch::setting::Setting;
 use lockclock_launch::surroundings::Surroundings;
 use lockclock_node::control;
+use std::ffi::OsStr;
 use std::io::Read;
 
 /// A majority of the job's machines lives, so one of a few will answer.
@@ -22,6 +23,9 @@ pub struct AttachOptions {
     /// Any of its machines [default: as the command that was lost has noted on this machine]
     #[arg(long)]
     host: Option<String>,
+    /// Which of several jobs that have this name, as the refusal lists them [default: the one started in this directory]
+    #[arg(long, value_name = "ID", value_parser = |text: &str| u128::from_str_radix(text, 16))]
+    job: Option<u128>,
 }
 
 /// What a new head begins with.
@@ -35,46 +39,78 @@ pub(crate) struct Inheritance {
 }
 
 impl AttachOptions {
-    /// Asks the job's machines in turn. It starts no thread.
+    /// Finds the job, and takes its bookmark. It starts no thread.
     pub(crate) fn find(&self) -> anyhow::Result<(Setting, Inheritance)> {
-        let bookmarks = Bookmark::find(&self.name);
-        let hosts = match &self.host {
-            Some(host) => vec![(host, None)],
-            None => Vec::from_iter(bookmarks.iter().flat_map(|(it, _)| {
-                it.hosts.iter().step_by(it.hosts.len().div_ceil(MOST_ASKED)).map(|host| (host, Some(it.job)))
-            })),
+        let Description { start, members, shown } = self.choose(self.describe_all()?)?;
+        let (mut setting, surroundings) = (start.setting, start.surroundings);
+        setting.cluster.role = Role::Head;
+        // Another head may have come and gone since.
+        let counts = Bookmark::take(&setting).ok().filter(|it| it[1] >= shown);
+        Ok((setting, Inheritance { surroundings, members, shown, counts }))
+    }
+
+    /// The jobs of this name that lack a command, of which there is at least one. Each job's machines are asked in turn.
+    fn describe_all(&self) -> anyhow::Result<Vec<Description>> {
+        let bookmarks =
+            Bookmark::find(&self.name).into_iter().filter(|it| self.job.is_none_or(|job| job == it.job));
+        let places = match &self.host {
+            Some(host) => vec![(vec![host.clone()], self.job)],
+            None => Vec::from_iter(bookmarks.map(|it| (it.hosts, Some(it.job)))),
         };
-        ensure!(
-            !hosts.is_empty(),
-            "no job called {} was started over ssh from this machine, with restart; name one of its machines by --host",
-            self.name
-        );
-        let mut first_failure = None;
-        for (host, job) in hosts {
-            match ask(host, &Call { name: self.name.clone(), job, machine: None }) {
-                Err(error) => _ = first_failure.get_or_insert(anyhow!("cannot attach on {host}: {error:#}")),
-                Ok(Description { start, members, shown }) => {
-                    let (mut setting, surroundings) = (start.setting, start.surroundings);
-                    setting.cluster.role = Role::Head;
-                    // Another head may have come and gone since.
-                    let own = bookmarks.iter().find(|it| it.0.job == setting.id() && it.1[1] >= shown);
-                    return Ok((
-                        setting,
-                        Inheritance { surroundings, members, shown, counts: own.map(|it| it.1) },
-                    ));
+        let (mut found, mut first_failure) = (Vec::new(), None);
+        for (hosts, job) in places {
+            for host in hosts.iter().step_by(hosts.len().div_ceil(MOST_ASKED)) {
+                match ask(host, &Call { name: self.name.clone(), job, machine: None }) {
+                    Err(error) => {
+                        _ = first_failure.get_or_insert(anyhow!("cannot attach on {host}: {error:#}"))
+                    }
+                    Ok(descriptions) => {
+                        found.extend(descriptions);
+                        break;
+                    }
                 }
             }
         }
-        Err(first_failure.expect("some host has been asked"))
+        let unknown = || {
+            let name = &self.name;
+            anyhow!(
+                "no job called {name} was started over ssh from this machine, with restart; name one of its machines by --host"
+            )
+        };
+        if found.is_empty() { Err(first_failure.unwrap_or_else(unknown)) } else { Ok(found) }
+    }
+
+    /// The only one, or else the only one that was started in this directory.
+    fn choose(&self, mut all: Vec<Description>) -> anyhow::Result<Description> {
+        let here = std::env::current_dir().ok();
+        let is_meant =
+            |it: &Description| all.len() == 1 || here.as_deref() == Some(it.start.surroundings.directory());
+        if let [place] = Vec::from_iter((0..all.len()).filter(|&it| is_meant(&all[it])))[..] {
+            return Ok(all.swap_remove(place));
+        }
+        let row = |Description { start, .. }: &Description| {
+            let (id, command) = (start.setting.id(), start.setting.program.join(OsStr::new(" ")));
+            format!(
+                "\n  --job {id:x}: {}, in {}",
+                command.display(),
+                start.surroundings.directory().display()
+            )
+        };
+        bail!(
+            "{} jobs called {} have lost their commands; say which:{}",
+            all.len(),
+            self.name,
+            String::from_iter(all.iter().map(row))
+        )
     }
 }
 
-fn ask(host: &str, call: &Call) -> anyhow::Result<Description> {
+fn ask(host: &str, call: &Call) -> anyhow::Result<Vec<Description>> {
     let mut child = ssh::start(host, COMMAND, logins::PATIENCE)?;
     let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
-    let description = control::send(input, call).ok().and_then(|()| ssh::messages(output).next());
+    let descriptions = control::send(input, call).ok().map(|()| Vec::from_iter(ssh::messages(output)));
     let mut complaints = String::new();
     child.stderr.take().expect("it is a pipe").read_to_string(&mut complaints)?;
     child.wait()?;
-    description.ok_or_else(|| anyhow!(ssh::explain(host, &complaints)))
+    descriptions.filter(|it| !it.is_empty()).ok_or_else(|| anyhow!(ssh::explain(host, &complaints)))
 }
