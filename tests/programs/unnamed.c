@@ -5,6 +5,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { THREADS = 3, WORDS = 100000 };
@@ -70,6 +71,25 @@ static int edit(void) {
     return printf("%ld\n", ftell(stdout)) < 0;
 }
 
+static void *print_place(void *unused) {
+    struct stat status;
+    long place = ftell(stdout);
+    if (fflush(stdout) || fstat(STDOUT_FILENO, &status) || lseek(STDOUT_FILENO, place, SEEK_SET) != place) puts("failed");
+    printf("at %ld of %ld\n", place, (long)status.st_size), fflush(stdout);
+    return unused;
+}
+
+// Edits its output, which takes a loan. When there is a file called "look" it only looks at it, as does a thread. Then it waits for "stop".
+static int look(void) {
+    pthread_t thread;
+    if (puts("began") < 0 || fseek(stdout, -3, SEEK_CUR) || puts("un") < 0 || fflush(stdout)) return 1;
+    while (access("look", F_OK)) usleep(10000);
+    puts("held"), fflush(stdout), print_place(NULL);
+    if (pthread_create(&thread, NULL, print_place, NULL) || pthread_join(thread, NULL) || fclose(fopen("looked", "w"))) return 1;
+    while (access("stop", F_OK)) usleep(10000);
+    return print_place(NULL) != NULL;
+}
+
 static void *kill_itself(void *how) {
     puts("begun"), fflush(stdout);
     if (!strcmp(how, "kill")) kill(getpid(), SIGKILL);
@@ -88,6 +108,7 @@ int main(int count, char **arguments) {
     if (count != 2 || (!strcmp(arguments[1], "hold-a-pipe") && pipe(ends))) return 1;
     if (!strncmp(arguments[1], "kill", 4)) return kill_from_thread(arguments[1]);
     if (!strcmp(arguments[1], "edit")) return edit();
+    if (!strcmp(arguments[1], "look")) return look();
     if (!strcmp(arguments[1], "count")) return count_files();
     return !strcmp(arguments[1], "converse") ? converse() : !strcmp(arguments[1], "add-up") ? add_up() : hold();
 }

@@ -1,4 +1,4 @@
-//! Programs end as they do natively on the oldest systems that are supported, and where a clock takes a system call.
+//! Programs end as they do natively on the oldest systems that are supported, on a newer glibc, and where a clock takes a system call.
 //!
 //! The kernel is posed by a filter. glibc 2.34 is conda-forge's build of RHEL 9's. `tests/kernels/run` boots a real old kernel.
 
@@ -45,6 +45,16 @@ impl System {
                 .finish()
                 .success();
             system
+        })
+    }
+
+    /// `NEW_GLIBC` names an unpacked `libc6` of a newer Debian's. It is laid over the system's, in a namespace of the job's own.
+    fn new_glibc() -> Option<Self> {
+        let (root, own) = (std::env::var("NEW_GLIBC").ok()?, "/usr/lib/x86_64-linux-gnu");
+        let mount = format!("mount -t overlay overlay -o lowerdir={root}{own}:{own} {own}");
+        Some(Self {
+            launcher: format!("unshare -cm --keep-caps sh -c '{mount} && exec \"$@\"' -"),
+            ..Self::current()
         })
     }
 
@@ -133,7 +143,8 @@ fn images_traces(system: &System) {
     let (program, files) = (format!("./migrate image {SURVEY}"), ["image", "rtm.png"]);
     system.compile("migrate.c", &["-fopenmp", "-lm"]);
     system.sandbox.shell(&format!("./migrate record {SURVEY}")).finish().success();
-    let native = system.outcome(system.sandbox.shell(&program), &files);
+    // Another libm rounds differently.
+    let native = system.outcome(system.sandbox.shell(&format!("{} {program}", system.launcher)), &files);
     system.touch("hold");
     let job = system.start(&format!("--nodes 4 {RESTART}"), &program);
     job.eventually("half of the shots", || job.stderr().contains("4/8 shots").then_some(()));
@@ -142,7 +153,7 @@ fn images_traces(system: &System) {
     assert!(system.outcome(job, &files) == native, "the images differ");
 }
 
-macro_rules! on_old_systems {
+macro_rules! on_other_systems {
     ($($check:ident),*) => {
         mod linux_5_11 {
             $(#[test] fn $check() { super::$check(&super::System::linux_5_11()) })*
@@ -150,10 +161,13 @@ macro_rules! on_old_systems {
         mod glibc_2_34 {
             $(#[test] fn $check() { super::System::glibc_2_34().inspect(super::$check); })*
         }
+        mod new_glibc {
+            $(#[test] fn $check() { super::System::new_glibc().inspect(super::$check); })*
+        }
     };
 }
 
-on_old_systems!(runs_c, gets_the_newer_of_two_functions, runs_fortran, runs_cxx, images_traces);
+on_other_systems!(runs_c, gets_the_newer_of_two_functions, runs_fortran, runs_cxx, images_traces);
 
 /// There the vDSO's functions are system calls. The job has a mount namespace in which the kernel's release is a file of the test's.
 #[test]

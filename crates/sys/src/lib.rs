@@ -13,6 +13,7 @@ pub mod descendants;
 pub mod descriptor;
 pub mod file_locks;
 pub mod futex;
+pub mod guards;
 pub mod holds;
 pub mod image;
 pub mod loading;

@@ -183,6 +183,8 @@ pub enum FromWorker {
     AskRoom(u64),
     /// It wants the output's own file. Answered by [`ToWorker::Lent`], or else as a [`Self::Gather`] is, and then it gets none.
     BorrowOutput,
+    /// It only wants to know where the output stands in that file. Answered by [`ToWorker::Measured`], or else in the same way.
+    MeasureOutput,
     /// Its memory may now be read.
     Prepared(Preparation),
     /// This thread is about to run the program, once it is told to go. If the worker has been brought back, it holds
@@ -192,6 +194,15 @@ pub enum FromWorker {
     Leaving(Tally),
     /// It is ending the program, and has the other threads halt. None of them will pause again.
     Ending,
+}
+
+/// Where the job's output stands in its file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    /// Of the command's descriptor.
+    pub offset: u64,
+    /// Of the file.
+    pub length: u64,
 }
 
 /// Why a worker needs the job's output gathered.
@@ -265,6 +276,8 @@ pub enum ToWorker {
     Room(bool),
     /// A descriptor follows.
     Lent,
+    /// What the file would say if it had all that is held.
+    Measured(Extent),
     /// Become the process of a checkpoint. The bytes of its mappings' runs follow, in order.
     Become(Blueprint),
 }
@@ -508,12 +521,15 @@ pub struct Mapping {
     pub backing: Backing,
     /// Where it has been.
     pub runs: Vec<Range<usize>>,
+    /// The pages on which `MADV_GUARD_INSTALL` has made every access fault.
+    pub guards: Vec<Range<usize>>,
 }
 
 impl Mapping {
     /// One of zeroes.
     pub fn blank(range: Range<usize>, protection: ProtFlags) -> Self {
-        Self { range, protection: protection.bits() as c_int, backing: Backing::Nothing, runs: Vec::new() }
+        let (runs, guards) = Default::default();
+        Self { range, protection: protection.bits() as c_int, backing: Backing::Nothing, runs, guards }
     }
 }
 

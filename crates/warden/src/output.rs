@@ -9,7 +9,8 @@ use lockclock_launch::terminal::say;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{Destination, Driver, Gathering, Heritage, Manifest, Over, Record};
 use lockclock_sys::descriptor::send_file;
-use lockclock_sys::warden::{self, Occasion, ToWorker, encode};
+use lockclock_sys::warden::{self, Extent, Occasion, ToWorker, encode};
+use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
 use std::ffi::{OsStr, OsString};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
@@ -47,19 +48,23 @@ pub fn gather(term: &Term, worker: WorkerId, occasion: Occasion) -> Result<Optio
     })
 }
 
-/// Gives a worker the file that takes this machine's output, if the job would rather give up going back than stop for a spool's limits.
+/// The file that takes this machine's output, if the job would rather give up going back than stop for a spool's limits.
 /// Under `--rerun-children`, which `stop` does not take, it would not.
-pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Over> {
-    let (setting, answer) = (&term.warden.setting, |it| warden::send(socket, &encode(&it)).map_err(|_| Over));
+fn file_to_lend(term: &Term) -> Option<BorrowedFd<'static>> {
+    let setting = &term.warden.setting;
     let number = match term.warden.streams {
-        Streams::Own => Some(libc::STDOUT_FILENO),
-        Streams::Heads => setting.ends.heads_output,
+        Streams::Own => libc::STDOUT_FILENO,
+        Streams::Heads => setting.ends.heads_output?,
     };
-    let Some(number) =
-        number.filter(|_| setting.checkpoints.is_some_and(|it| it.is_best_effort && !it.reruns_children))
-    else {
-        return answer(ToWorker::Gathered(Some(0)));
-    };
+    let is_lent = setting.checkpoints.is_some_and(|it| it.is_best_effort && !it.reruns_children);
+    // SAFETY: it stays open for as long as this process runs.
+    is_lent.then(|| unsafe { BorrowedFd::borrow_raw(number) })
+}
+
+/// Gives a worker that file.
+pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Over> {
+    let answer = |it| warden::send(socket, &encode(&it)).map_err(|_| Over);
+    let Some(file) = file_to_lend(term) else { return answer(ToWorker::Gathered(Some(0))) };
     if gather(term, worker, Occasion::Look)?.is_none() {
         return answer(ToWorker::Gathered(None));
     }
@@ -67,8 +72,27 @@ pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Ov
         vec![Record::Irreversible("did more than append to the file that takes its output".into())]
     })?;
     answer(ToWorker::Lent)?;
-    // SAFETY: it stays open for as long as this process runs.
-    send_file(socket.as_fd(), unsafe { BorrowedFd::borrow_raw(number) }).map_err(|_| Over)
+    send_file(socket.as_fd(), file).map_err(|_| Over)
+}
+
+/// Tells a worker what it would find in that file if it were lent. Nothing is shown for that, so the job can still go back.
+pub fn measure(term: &Term, worker: WorkerId) -> Result<ToWorker, Over> {
+    let Some(file) = file_to_lend(term) else { return Ok(ToWorker::Gathered(Some(0))) };
+    let look = |occasion| {
+        let Some(held) = gather(term, worker, occasion)? else { return Ok(ToWorker::Gathered(None)) };
+        Ok(extent_with(file, held).map_or(ToWorker::Gathered(Some(0)), ToWorker::Measured))
+    };
+    let answer = look(Occasion::Measure)?;
+    // Output flows while the job is barred, so what was counted as held may have been in the file too.
+    let is_barred = term.with(|it| it.logic.heritage.iter().any(|it| it.undo.irreversible().is_some()))?;
+    if is_barred && matches!(answer, ToWorker::Measured(_)) { look(Occasion::Look) } else { Ok(answer) }
+}
+
+fn extent_with(file: BorrowedFd, held: u64) -> rustix::io::Result<Extent> {
+    let length = fstat(file)?.st_size as u64;
+    let is_appended = held > 0 && fcntl_getfl(file)?.contains(OFlags::APPEND);
+    let offset = if is_appended { length } else { tell(file)? } + held;
+    Ok(Extent { offset, length: if held > 0 { length.max(offset) } else { length } })
 }
 
 /// For a job that resumes: fails if its output would go on in a file that has lost what came before.

@@ -17,12 +17,13 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 /// The bits of an entry in `/proc/PID/pagemap`.
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
+const GUARD: u64 = 1 << 58;
 const EXCLUSIVE: u64 = 1 << 56;
 /// How the names of files begin that lie in no folder, as a library does that another thread has loaded. A private mapping
 /// of one is saved whole.
@@ -218,8 +219,11 @@ impl Area {
     /// Whether each page of this part that would come back from `path` would come back as it is. A patch keeps the build ID.
     fn has_bytes_of(&self, path: &OsStr, pid: u32, part: &Range<usize>, memory: &File) -> io::Result<bool> {
         let file = File::open(path)?;
-        let (size, saved) =
-            (file.metadata()?.len(), written(part, &File::open(format!("/proc/{pid}/pagemap"))?, None)?);
+        let (size, saved) = (
+            file.metadata()?.len(),
+            OwnPages::of(part, &File::open(format!("/proc/{pid}/pagemap"))?, memory, false)?,
+        );
+        let saved = [saved.written, saved.guards].concat();
         let is_saved = |start: &usize| saved.iter().any(|run| run.contains(&Address(*start as u64).page()));
         // The gaps between a library's segments may lie beyond its end.
         for start in
@@ -310,12 +314,14 @@ pub fn read(
                 continue;
             }
             let backing = area.backing(pid, &range, &memory)?;
-            let written = match backing {
-                Backing::Kernel { .. } => Vec::new(),
-                _ if name.starts_with(MEMORY_FILES) && access.contains('r') => vec![pages_in(&range)],
-                _ if area.is_only_reserved(pid)? => Vec::new(),
-                Backing::File { .. } | Backing::Stack => written(&range, &pagemap, None)?,
-                Backing::Nothing | Backing::Break => written(&range, &pagemap, Some(&memory))?,
+            let OwnPages { written, guards } = match backing {
+                Backing::Kernel { .. } => OwnPages::default(),
+                _ if name.starts_with(MEMORY_FILES) && access.contains('r') => {
+                    OwnPages { written: vec![pages_in(&range)], guards: Vec::new() }
+                }
+                _ if area.is_only_reserved(pid)? => OwnPages::default(),
+                Backing::File { .. } | Backing::Stack => OwnPages::of(&range, &pagemap, &memory, false)?,
+                Backing::Nothing | Backing::Break => OwnPages::of(&range, &pagemap, &memory, true)?,
             };
             written.iter().try_for_each(|run| {
                 share.read(Some(worker), run.clone(), pages_of(&memory, budget), earlier)
@@ -323,9 +329,9 @@ pub fn read(
             let allowed =
                 [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)].into_iter();
             let protection = allowed.filter(|it| access.contains(it.0)).map(|it| it.1.bits() as i32).sum();
-            let runs =
-                written.iter().map(|run| run.start.start().0 as usize..run.end.start().0 as usize).collect();
-            mappings.push(Mapping { range, protection, backing, runs });
+            let addresses = |run: Range<Page>| run.start.start().0 as usize..run.end.start().0 as usize;
+            let [runs, guards] = [written, guards].map(|runs| runs.into_iter().map(addresses).collect());
+            mappings.push(Mapping { range, protection, backing, runs, guards });
         }
     }
     mappings.extend(shared.iter().map(|range| Mapping::blank(range.clone(), ProtFlags::empty())));
@@ -361,31 +367,57 @@ fn pages_in(range: &Range<usize>) -> Range<Page> {
     Address(range.start as u64).page()..Address(range.end as u64).page()
 }
 
-/// The runs of pages that the process has a copy of its own of. If the range would come back as zeroes and its `memory`
-/// is given, pages that have only been read are left out: they are all the kernel's one page of zeroes.
-fn written(range: &Range<usize>, pagemap: &File, memory: Option<&File>) -> io::Result<Vec<Range<Page>>> {
-    let (all, mut found) = (pages_in(range), Vec::<Range<Page>>::new());
-    for first in (all.start.0..all.end.0).step_by(LISTED_PAGES) {
-        let mut entries = vec![[0; 8]; LISTED_PAGES.min((all.end.0 - first) as usize)];
-        pagemap.read_exact_at(entries.as_flattened_mut(), first * 8)?;
-        for (page, entry) in (first..).map(Page).zip(entries.into_iter().map(u64::from_ne_bytes)) {
-            if entry & (PRESENT | SWAPPED) == 0 || entry & OF_FILE != 0 {
-                continue;
-            }
-            if let Some(memory) = memory.filter(|_| entry & (EXCLUSIVE | SWAPPED) == 0) {
-                let mut bytes = [0; PAGE_SIZE];
-                memory.read_exact_at(&mut bytes, page.start().0)?;
-                if bytes == [0; PAGE_SIZE] {
-                    continue;
+/// Whether the kernel has guard regions, and does not say which pages those are. On any other, a page that cannot be read is lost.
+static HAS_UNMARKED_GUARDS: LazyLock<bool> = LazyLock::new(|| {
+    let entry_of = |address: usize| {
+        let mut entry = [0; 8];
+        File::open("/proc/self/pagemap")?.read_exact_at(&mut entry, (address / PAGE_SIZE * 8) as u64)?;
+        io::Result::Ok(u64::from_ne_bytes(entry))
+    };
+    lockclock_sys::guards::with_one(entry_of).is_some_and(|entry| entry.is_ok_and(|it| it & GUARD == 0))
+});
+
+/// The runs of a mapping's pages that would not come back by mapping it again.
+#[derive(Default)]
+struct OwnPages {
+    /// The process has a copy of its own of these.
+    written: Vec<Range<Page>>,
+    /// These cannot be read. glibc 2.42 and later put such a region below each thread's stack.
+    guards: Vec<Range<Page>>,
+}
+
+impl OwnPages {
+    /// If the range `is_blank` when it comes back, pages that have only been read are left out: they are all the kernel's one page of zeroes.
+    fn of(range: &Range<usize>, pagemap: &File, memory: &File, is_blank: bool) -> io::Result<Self> {
+        let (all, mut found) = (pages_in(range), Self::default());
+        let read = |page: Page| {
+            let mut bytes = [0; PAGE_SIZE];
+            memory.read_exact_at(&mut bytes, page.start().0).map(|()| bytes)
+        };
+        // Linux 6.13 and 6.14 lack that bit, and show a guard as a page that has been swapped out and cannot be read.
+        let is_guard = |page, entry| {
+            entry & GUARD != 0 || entry & SWAPPED != 0 && *HAS_UNMARKED_GUARDS && read(page).is_err()
+        };
+        for first in (all.start.0..all.end.0).step_by(LISTED_PAGES) {
+            let mut entries = vec![[0; 8]; LISTED_PAGES.min((all.end.0 - first) as usize)];
+            pagemap.read_exact_at(entries.as_flattened_mut(), first * 8)?;
+            for (page, entry) in (first..).map(Page).zip(entries.into_iter().map(u64::from_ne_bytes)) {
+                let runs = match () {
+                    _ if entry & (PRESENT | SWAPPED) == 0 || entry & OF_FILE != 0 => continue,
+                    _ if is_guard(page, entry) => &mut found.guards,
+                    _ if is_blank && entry & (EXCLUSIVE | SWAPPED) == 0 && read(page)? == [0; PAGE_SIZE] => {
+                        continue;
+                    }
+                    _ => &mut found.written,
+                };
+                match runs.last_mut().filter(|run| run.end == page) {
+                    Some(run) => run.end = Page(page.0 + 1),
+                    None => runs.push(page..Page(page.0 + 1)),
                 }
             }
-            match found.last_mut().filter(|run| run.end == page) {
-                Some(run) => run.end = Page(page.0 + 1),
-                None => found.push(page..Page(page.0 + 1)),
-            }
         }
+        Ok(found)
     }
-    Ok(found)
 }
 
 #[cfg(test)]

@@ -314,6 +314,9 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::Gathered(held))).map_err(|_| Over)?
             }
             FromWorker::BorrowOutput => super::output::lend(term, id, socket)?,
+            FromWorker::MeasureOutput => {
+                warden::send(socket, &encode(&super::output::measure(term, id)?)).map_err(|_| Over)?
+            }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => super::input::note_reading(term)?,
             FromWorker::Paused(standing) => term.with(|state| {

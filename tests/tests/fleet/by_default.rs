@@ -133,6 +133,26 @@ fn a_program_may_do_anything_to_its_outputs_file_and_is_protected_again_afterwar
     sandbox.shell(&(script("", "native") + "; cmp out native")).finish().success();
 }
 
+/// No checkpoint comes between the looks and the loss. A drain takes the one that ends the loan.
+#[test]
+fn one_that_only_looks_at_that_file_stays_protected() {
+    let sandbox = sandbox();
+    let script = |prefix: &str, file| format!("(echo before; {prefix} ./unnamed look; echo after) > {file}");
+    let run = format!("./lockclock run --nodes 4 --checkpoint-every 1h --name {} --", sandbox.job_name());
+    let job = sandbox.shell(&script(&run, "out"));
+    let out = || fs::read_to_string(sandbox.path("out")).unwrap_or_default();
+    job.eventually("the edit", || out().ends_with("begun\n").then_some(()));
+    sandbox.start(&format!("drain --name {} 127.0.0.4", sandbox.job_name())).finish().success();
+    fs::write(sandbox.path("look"), "").unwrap();
+    job.eventually("the looks", || sandbox.path("looked").exists().then_some(()));
+    assert_eq!(out(), "before\nbegun\n");
+    kill(&await_status(&sandbox, &job, |_| true), &[2]);
+    job.eventually("the loss", || job.stderr().contains("was lost").then_some(()));
+    fs::write(sandbox.path("stop"), "").unwrap();
+    job.finish().success();
+    sandbox.shell(&(script("", "native") + "; cmp out native")).finish().success();
+}
+
 /// The machines' `/proc/meminfo` is a file, which says for a while that 4% is free.
 #[test]
 fn a_checkpoint_gives_its_memory_to_the_program_and_the_next_is_whole() {

@@ -77,3 +77,15 @@ fn a_reader_of_dev_stdin_is_told_that_its_input_is_lost() {
     let said = String::from_iter(others.into_iter().map(|command| command.finish().failure()));
     assert!(said.contains("standard input was lost"), "{said}");
 }
+
+#[test]
+fn the_kernel_is_told_again_what_it_kept_for_the_process_and_each_thread() {
+    for (options, scene) in [(OFTEN, "threads"), (RANK, "rank")] {
+        let play = Play::on(stage_of("tests/programs/kernel_state.c"), options, scene);
+        await_checkpoint(&play.sandbox);
+        play.kill_a_node();
+        await_words(&play.job, "back to checkpoint");
+        fs::write(play.sandbox.path("one"), "").unwrap();
+        assert_eq!(play.job.finish().success(), "done\n", "{scene}");
+    }
+}

@@ -139,9 +139,10 @@ impl Rpc {
         // SAFETY: every pointer leads to a copy that is as long as the original, and the call says how much it has filled.
         let result = unsafe {
             coherence::make(SystemCall::new(call.number, call.arguments), |it| {
-                crate::services::output::real_file::before_call_here(it);
-                super::channels::note_lock(it);
-                remote::interruptibly(|| it.make())
+                crate::services::output::real_file::before_deputys_call(it).unwrap_or_else(|| {
+                    super::channels::note_lock(it);
+                    remote::interruptibly(|| it.make())
+                })
             })
             .inspect(|&filled| bulk.set_len(bulk.len() + filled.min(room)))
         };

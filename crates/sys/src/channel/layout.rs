@@ -16,7 +16,7 @@ pub const MAX_LINES: usize = 16_384;
 
 /// Each file is so much longer than what it holds. A program may carry an older runtime, which compares only that length.
 /// It is to be raised with each release that changes what a worker and its node say, or a Rust rank and the library.
-pub const VERSION: usize = 3;
+pub const VERSION: usize = 4;
 /// The section of `liblockclock.so` that holds it.
 pub const VERSION_SECTION: &str = ".lockclock_channel";
 

@@ -1,7 +1,7 @@
 //! A worker's part in `--on-failure restart`: standing still for its warden, and coming back as a copy of itself.
 //!
 //! The warden reads the private memory of a process that stands still. So the worker first puts there all that only
-//! the kernel knows: its `threads`' registers, its `descriptors`, and the rest of its `surroundings`. A new process,
+//! the kernel knows: its `threads`' registers, its `descriptors`, the rows of `kernel_state`, and the rest of its `surroundings`. A new process,
 //! which has loaded the same files at the same addresses, overwrites itself with that memory by a `script`, and carries
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
@@ -62,6 +62,7 @@ pub fn greet() {
     inherited::note_command(command);
     crate::restart::effects::HIDES.set(hides);
     threads::find_id_word();
+    kernel_state::note_inherited();
     LazyLock::force(&threads::SYSTEMS_DATA);
     LazyLock::force(&threads::LOCKING_CODE);
     LazyLock::force(&registrations::SEQUENCES);
@@ -199,7 +200,8 @@ fn prepare() {
             }
         });
         if is_copy {
-            return Some(come_back(&surroundings, &descriptors, views.as_ref()));
+            let come_back = || come_back(&surroundings, &descriptors, views.as_ref());
+            return Some(remote::coherence::without_manager(come_back));
         }
         threads::release();
         None
@@ -274,6 +276,7 @@ fn come_back(
 pub mod descriptors;
 mod event_loops;
 mod file_locks;
+mod kernel_state;
 mod proofs;
 pub mod rank;
 mod registrations;

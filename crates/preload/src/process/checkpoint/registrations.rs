@@ -46,24 +46,29 @@ pub fn withdraw(record: usize) -> io::Result<()> {
 pub struct Registrations {
     record: usize,
     robust_list: usize,
+    /// The kernel clears this word when the thread ends, and wakes its joiner. From glibc 2.43 on it is not the one with the thread's id.
+    exit_word: usize,
     /// False in a thread that has only just begun. libc is about to register them, and aborts if that has been done.
     has_sequences: bool,
 }
 
 impl Registrations {
-    /// The calling thread's, whose record this is.
-    pub fn capture(record: usize) -> Self {
+    /// The calling thread's, whose record this is. A kernel that cannot tell its exit word is taken to have that `usual` one.
+    pub fn capture(record: usize, usual: usize) -> Self {
+        let mut exit_word = usual;
+        let _ = call(SYS_prctl, [PR_GET_TID_ADDRESS as usize, (&raw mut exit_word) as usize]);
         let (mut robust_list, mut length) = (0_usize, 0_usize);
         // Where a container forbids the question, the copy has no list, which matters only between processes.
         let _ = call(SYS_get_robust_list, [0, (&raw mut robust_list) as usize, (&raw mut length) as usize]);
         // The kernel tells only by refusing a second registration.
         let has_sequences =
             register_sequences(record, 0).and_then(|()| register_sequences(record, UNREGISTER)).is_err();
-        Self { record, robust_list, has_sequences }
+        Self { record, robust_list, exit_word, has_sequences }
     }
 
     /// In the thread's copy.
     pub fn restore(&self) {
+        call(SYS_set_tid_address, [self.exit_word]).expect("it never fails");
         // A kernel that lacks either call lacks it for every program, and libc does without.
         let _ = call(SYS_set_robust_list, [self.robust_list, ROBUST_HEAD_BYTES]);
         if self.has_sequences {
@@ -80,10 +85,10 @@ mod tests {
     fn a_thread_whose_libc_has_yet_to_register_is_left_to_do_so() {
         // SAFETY: it takes no pointer.
         let record = unsafe { pthread_self() } as usize;
-        let begun = Registrations::capture(record);
+        let begun = Registrations::capture(record, 0);
         if SEQUENCES.is_some() {
             register_sequences(record, UNREGISTER).unwrap();
-            Registrations::capture(record).restore();
+            Registrations::capture(record, 0).restore();
             register_sequences(record, 0).expect("nobody has registered");
             register_sequences(record, UNREGISTER).unwrap();
             begun.restore();

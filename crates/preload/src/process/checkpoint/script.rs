@@ -10,6 +10,7 @@ use crate::base::layout;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::SystemCall;
 use libc::*;
+use lockclock_sys::guards;
 use lockclock_sys::warden::{Backing, Blueprint, Mapping};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -81,6 +82,9 @@ pub fn forget() {
 
 fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
     let (mut steps, mut files) = (Vec::new(), BTreeMap::new());
+    // The checkpoint may come from a newer kernel.
+    let guard =
+        guards::with_one(|_| (SYS_madvise, guards::INSTALL)).unwrap_or((SYS_mprotect, PROT_NONE as usize));
     for mapping in &blueprint.mappings {
         let (start, length, protection) =
             (mapping.range.start, mapping.range.len(), mapping.protection as usize);
@@ -120,6 +124,7 @@ fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
         if filling != protection && mapping.backing != Backing::Stack {
             steps.push(step(SYS_mprotect, [start, length, protection], 0));
         }
+        steps.extend(mapping.guards.iter().map(|it| step(guard.0, [it.start, it.len(), guard.1], 0)));
     }
     steps.extend(files.into_values().map(|file| step(SYS_close, [file], 0)));
     Ok(steps)

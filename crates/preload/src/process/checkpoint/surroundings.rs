@@ -1,6 +1,6 @@
 //! What the kernel knows of a worker besides its memory, threads and descriptors.
 
-use super::threads;
+use super::{kernel_state, threads};
 use crate::atomics::spinning;
 use crate::base::context::is_rank;
 use crate::base::signal_set::Signals;
@@ -34,6 +34,7 @@ pub struct Surroundings {
     creation_mask: Mode,
     clock: clock::Saved,
     usage: usage::Times,
+    register: kernel_state::OfProcess,
 }
 
 fn call(number: i64, arguments: [usize; 4]) {
@@ -97,6 +98,7 @@ impl Surroundings {
             creation_mask: settings::file_mask(),
             clock: clock::Saved::capture(),
             usage: usage::own(),
+            register: kernel_state::PROCESS.capture(),
         })
     }
 
@@ -104,6 +106,7 @@ impl Surroundings {
     pub fn restore_signals(&self) {
         self.clock.restore();
         usage::resume_from(self.usage);
+        self.register.restore();
         for (signal, action) in (1..).zip(&self.actions) {
             call(SYS_rt_sigaction, [signal, action.as_ptr() as usize, 0, SET_BYTES]);
         }

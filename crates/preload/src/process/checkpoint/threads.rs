@@ -3,6 +3,7 @@
 //! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
+use super::kernel_state;
 use super::registrations::Registrations;
 use crate::base::image::own_record;
 use crate::base::system_call::SystemCall;
@@ -137,11 +138,13 @@ pub fn suspend(wait: &mut dyn FnMut()) -> bool {
         thread.id.store(id, SeqCst);
         wait();
     };
-    let registrations = Registrations::capture(record);
+    let registrations = Registrations::capture(record, record + ID_OFFSET.load(SeqCst));
+    let register = kernel_state::THREAD.capture();
     // SAFETY: it calls `run` with the last argument.
     let is_copy = unsafe { switch(thread, run, &mut (&mut work as &mut dyn FnMut())) };
     if is_copy {
         registrations.restore();
+        register.restore();
     }
     is_copy
 }
@@ -271,19 +274,19 @@ pub extern "C" fn revive() -> ! {
         | CLONE_THREAD
         | CLONE_SYSVSEM
         | CLONE_SETTLS
-        | CLONE_PARENT_SETTID
-        | CLONE_CHILD_CLEARTID;
+        | CLONE_PARENT_SETTID;
     let id_word = |thread: &Thread| thread.record.load(SeqCst) + ID_OFFSET.load(SeqCst);
     const ARCH_SET_FS: usize = 0x1002;
     // SAFETY: that record has come back with the rest, and nothing has used this thread's since it was overwritten.
     let moved =
         unsafe { SystemCall::new(SYS_arch_prctl, [ARCH_SET_FS, FIRST_RECORD.load(SeqCst)]) }.make_raw();
     moved.expect("the record's address is a user's");
+    kernel_state::note_inherited();
     let is_first = |thread: &&Thread| thread.record.load(SeqCst) == own_record();
     let first = listed().iter().find(is_first).expect("the first thread stood still too");
     // SAFETY: each thread goes on where it stood, with its own stack and record, and libc's note of its id is renewed.
     unsafe {
-        let id = SystemCall::new(SYS_set_tid_address, [id_word(first)]).make_raw();
+        let id = SystemCall::new(SYS_gettid, []).make_raw();
         *(id_word(first) as *mut i32) = id.expect("it never fails") as i32;
         for thread in listed().iter().filter(|thread| !is_first(thread)) {
             let start = || {
@@ -291,7 +294,7 @@ pub extern "C" fn revive() -> ! {
                 asm!(
                     "syscall", "test rax, rax", "jnz 2f", "mov rdi, rsp", "jmp {resume}", "2:",
                     resume = sym resume, inout("rax") result, in("rdi") FLAGS as usize, in("rsi") thread.stack.load(SeqCst),
-                    in("rdx") id_word, in("r10") id_word, in("r8") thread.record.load(SeqCst), out("rcx") _, out("r11") _,
+                    in("rdx") id_word, in("r8") thread.record.load(SeqCst), out("rcx") _, out("r11") _,
                 );
                 if result > 0 { Ok(()) } else { Err(std::io::Error::from_raw_os_error(-result as i32)) }
             };

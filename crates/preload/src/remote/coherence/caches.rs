@@ -151,6 +151,12 @@ impl Subject<'_> {
         again.into_iter().for_each(parked::close);
     }
 
+    /// The same for a descriptor that has just been opened.
+    pub fn renew_open(self) {
+        self.renew_attributes();
+        drop_pages(self.0.start());
+    }
+
     /// For reading. It is to be closed by [`parked::close`].
     pub fn open_again(self) -> Result<OwnedFd, Errno> {
         let reached = self.reach()?;

@@ -54,6 +54,8 @@ const HERE: Subject = Subject(Name { folder: libc::AT_FDCWD, path: c"." }, true)
 thread_local! {
     /// Whether the thread is at work here. libc's calls are trapped even then, as when a descriptor is dropped.
     static IS_BUSY: Cell<bool> = const { Cell::new(false) };
+    /// Whether it is [`without_manager`].
+    static IS_CUT_OFF: Cell<bool> = const { Cell::new(false) };
 }
 
 fn busily<R>(work: impl FnOnce() -> R) -> R {
@@ -119,17 +121,29 @@ pub fn make(call: SystemCall, make: impl FnOnce(SystemCall) -> Result<usize, Err
 
 /// Runs `work`, in which the runtime itself uses a file. It must touch no shared memory.
 pub fn using<R>(file: BorrowedFd, want: Want, work: impl FnOnce() -> R) -> R {
+    let subject = Subject::of_descriptor(file.as_raw_fd());
+    if IS_CUT_OFF.get() && subject.regular().is_some() {
+        subject.renew_open();
+    }
     if !applies() {
         return work();
     }
-    let subject = Subject::of_descriptor(file.as_raw_fd());
     undisturbed(|| {
         let _used = privately(move || calls::acquire(subject, want));
         work()
     })
 }
 
-/// The same for a write to what may be a pipe. Handlers and other threads are not kept waiting for that one's reader.
+/// Runs `work` in a worker that is being brought back, and has no line on which to ask for a token. None is needed: no worker runs, and
+/// the server has every write. But this machine's cache may be older than the checkpoint, so that of each file that is used is dropped.
+pub fn without_manager<R>(work: impl FnOnce() -> R) -> R {
+    IS_CUT_OFF.set(true);
+    let result = busily(work);
+    IS_CUT_OFF.set(false);
+    result
+}
+
+/// The same as [`using`] for a write to what may be a pipe. Handlers and other threads are not kept waiting for that one's reader.
 pub fn writing<R>(stream: BorrowedFd, write: impl FnOnce() -> R) -> R {
     let subject = Subject::of_descriptor(stream.as_raw_fd());
     let has_token = applies() && privately(move || subject.regular().is_some());

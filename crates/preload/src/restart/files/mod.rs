@@ -18,7 +18,7 @@ mod writes;
 
 pub use inputs::{before_mapping, before_publishing};
 pub use line::{connect_early, copies, forget_socket, hold_lease, socket};
-pub use own_output::{gather_output, with_output_file};
+pub use own_output::{change_length, gather_output, measure_output, with_output_file};
 pub use sleeps::outlast_pauses;
 pub use stakes::tell_of_waits;
 pub use writes::{Stores, storing, write_own};

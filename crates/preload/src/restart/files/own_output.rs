@@ -9,7 +9,7 @@ use crate::base::system_call::{SystemCall, borrow};
 use crate::restart::{REVIVALS, inodes, is_active};
 use libc::*;
 use lockclock::runtime::{self, pause};
-use lockclock_sys::warden::{FromWorker, Occasion, ToWorker};
+use lockclock_sys::warden::{Extent, FromWorker, Occasion, ToWorker};
 use rustix::fs::{AtFlags, CWD, Stat, fstat, statat};
 use rustix::io::Errno;
 use std::ffi::{OsStr, OsString};
@@ -60,34 +60,37 @@ pub(super) fn make(
     {
         return real(call);
     }
-    let Some(status) = inodes::status_in(call) else {
+    if inodes::status_in(call).is_none() {
         HAS_NAMED_IT.set(true);
         gather_output(Occasion::Look);
         return real(call);
-    };
+    }
     // Showing the output would keep the job from going back. No checkpoint may show it between the count and the call.
     let measure = || pause::forbidden(|| try_to_gather(Occasion::Measure).map(|held| (held, real(call))));
     loop {
         if let Some((held, result)) = Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, measure) {
             // SAFETY: it has succeeded.
-            return result.inspect(|_| unsafe { lengthen(call, status, held) });
+            return result.inspect(|_| unsafe { change_length(call, |length| length + held) });
         }
     }
 }
 
+/// Changes the length that a `stat` of a regular file has given.
+///
 /// # Safety
-/// The call must have filled its structure at that address.
-unsafe fn lengthen(call: SystemCall, address: usize, held: u64) {
-    let more = |mode: mode_t| if mode & S_IFMT == S_IFREG { held } else { 0 };
+/// The call must have succeeded.
+pub unsafe fn change_length(call: SystemCall, change: impl Fn(u64) -> u64) {
+    let Some(address) = inodes::status_in(call) else { return };
+    let change = |mode: mode_t, length| if mode & S_IFMT == S_IFREG { change(length) } else { length };
     // SAFETY: the caller's promise.
     unsafe {
         if call.number == SYS_statx {
             let mut it = (address as *const statx).read_unaligned();
-            it.stx_size += more(it.stx_mode.into());
+            it.stx_size = change(it.stx_mode.into(), it.stx_size);
             (address as *mut statx).write_unaligned(it);
         } else {
             let mut it = (address as *const stat).read_unaligned();
-            it.st_size += more(it.st_mode) as i64;
+            it.st_size = change(it.st_mode, it.st_size as u64) as i64;
             (address as *mut stat).write_unaligned(it);
         }
     }
@@ -122,6 +125,18 @@ pub fn with_output_file<T>(find: fn() -> Option<T>, take: fn(T, Option<OwnedFd>)
         })
     };
     while !Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, is_done) {}
+}
+
+/// Where the output stands in its own file, if the warden could lend that.
+pub fn measure_output() -> Option<Extent> {
+    loop {
+        let ask = || pause::forbidden(|| query(&FromWorker::MeasureOutput));
+        match Signals::ALL_BUT_TRAPS.during(SIG_BLOCK, ask) {
+            ToWorker::Measured(extent) => return Some(extent),
+            ToWorker::Gathered(None) => {}
+            _ => return None,
+        }
+    }
 }
 
 fn is_on_output(call: SystemCall) -> Option<bool> {

@@ -2,16 +2,18 @@
 //!
 //! For anything else the warden *lends* that file: for a seek, a cut, a lock, an opening by name, and a child. It first shows all that
 //! is held, and the job gives up going back. So none of the spool's limits can stop it. The next checkpoint ends the loan.
+//! A call that only asks for the offset or the length needs none. The warden measures the file, and adds what is held.
 //!
 //! Why it is safe. The loan has the offset of the command's own descriptor, so what is shown later goes where the program has left off.
 //! No checkpoint is taken while anything else can reach the file: a child, another opening of it, or a lock.
 
 use super::{TURNS, is_spools};
 use crate::base::context::{Flag, ProcessWide, is_rank};
-use crate::base::system_call::{SystemCall, borrow};
+use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::restart::{self, files, inherited};
 use lockclock::runtime;
 use lockclock_sys::descriptor::{FIRST_PRIVATE, is_runtimes};
+use lockclock_sys::warden::Extent;
 use rustix::fs::fstat;
 use rustix::io::{Errno, FdFlags, fcntl_dupfd_cloexec, fcntl_getfd};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
@@ -34,13 +36,49 @@ pub(super) fn is_possible() -> bool {
     restart::is_active() && !is_rank() && !IS_REFUSED.get()
 }
 
-/// Whether a call on the spool could have another outcome than on the file.
-pub(super) fn is_needed_for(call: SystemCall) -> bool {
+/// For a call on one of this process's descriptors that could have another outcome on the spool than on the file. If it only looks, it
+/// is answered, by way of `make` or not. Otherwise the file is borrowed for it.
+pub(super) fn before(call: SystemCall, make: fn(SystemCall) -> Result<usize, Errno>) -> Emulated {
     use libc::*;
-    matches!(
-        call.number,
-        SYS_lseek | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate | SYS_fallocate
-    ) || HAS_BORROWED.get() && matches!(call.number, SYS_fstat | SYS_newfstatat | SYS_statx)
+    if !concerns(call) || !is_spools(borrow(call.arguments[0] as RawFd)) {
+        return None;
+    }
+    match call.number {
+        SYS_fstat | SYS_newfstatat | SYS_statx => {
+            let Extent { length, .. } = measure()?;
+            // SAFETY: it has succeeded.
+            return Some(make(call).inspect(|_| unsafe { files::change_length(call, |_| length) }));
+        }
+        SYS_lseek => {
+            let Extent { offset, length } = measure()?;
+            let start = [(SEEK_SET, 0), (SEEK_CUR, offset), (SEEK_END, length)];
+            let start = start.into_iter().find(|it| it.0 == call.arguments[2] as c_int);
+            if start.and_then(|it| it.1.checked_add_signed(call.arguments[1] as i64)) == Some(offset) {
+                return Some(Ok(offset as usize));
+            }
+        }
+        _ => {}
+    }
+    take();
+    None
+}
+
+/// False only if [`before`] would do nothing.
+pub(super) fn concerns(call: SystemCall) -> bool {
+    use libc::*;
+    is_possible()
+        && match call.number {
+            SYS_lseek | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate | SYS_fallocate => true,
+            SYS_fstat => HAS_BORROWED.get(),
+            SYS_newfstatat | SYS_statx => HAS_BORROWED.get() && call.text(1).is_none_or(|it| it.is_empty()),
+            _ => false,
+        }
+}
+
+fn measure() -> Option<Extent> {
+    let extent = runtime::on_private_stack(|| runtime::privately(files::measure_output));
+    IS_REFUSED.set(extent.is_none());
+    extent
 }
 
 /// Puts the file in the place of each of the program's descriptors of the spool, if it can be had.

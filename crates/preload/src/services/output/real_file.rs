@@ -5,7 +5,7 @@
 //! in for stops the job, which is a lock, and a read of bytes that it may not have. A job that has named no mode takes a [`loan`] instead.
 
 use super::{inodes, is_spools, jobs_inodes, loan};
-use crate::base::context::{Flag, MAIN, is_deputy, is_rank, me};
+use crate::base::context::{Flag, MAIN, is_rank, me};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::remote::{self, Carried, descriptors};
@@ -48,9 +48,11 @@ pub fn before(call: SystemCall) -> Emulated {
     }
     if loan::is_possible() && is_lock(call) {
         at_owner(descriptor, loan::take_for_lock, descriptor);
-    } else if loan::is_possible() && loan::is_needed_for(call) && descriptors::owner_of(descriptor).is_none()
+    } else if loan::concerns(call)
+        && descriptors::owner_of(descriptor).is_none()
+        && let answer @ Some(_) = loan::before(call, SystemCall::make_staged)
     {
-        loan::take_for(descriptor);
+        return answer;
     }
     match call.number {
         SYS_write | SYS_writev if descriptor == STDOUT_FILENO => await_room(),
@@ -69,15 +71,19 @@ pub fn before(call: SystemCall) -> Emulated {
     None
 }
 
-/// To be told of each call that this process makes, for another thread too.
-pub fn before_call_here(call: SystemCall) {
+/// The same for a call that a deputy is to make for another thread.
+pub fn before_deputys_call(call: SystemCall) -> Emulated {
+    let may_be_on_spool = IS_SPOOLED.get() && call.arguments[0] as c_int >= 0;
+    may_be_on_spool.then(|| loan::before(call, SystemCall::make)).flatten().or_else(|| {
+        before_call_here(call);
+        None
+    })
+}
+
+fn before_call_here(call: SystemCall) {
     use libc::*;
     let descriptor = call.arguments[0] as c_int;
     let is_on_spool = || IS_SPOOLED.get() && descriptor >= 0 && is_spools(borrow(descriptor));
-    if IS_SPOOLED.get() && descriptor >= 0 && is_deputy() && loan::is_possible() && loan::is_needed_for(call)
-    {
-        loan::take_for(descriptor);
-    }
     let reads = matches!(call.number, SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2);
     if !HAS_SOUGHT.get() && may_overwrite(call) && super::is_printer() && is_on_spool() {
         note_sought();
