@@ -222,9 +222,8 @@ pub fn reach() -> anyhow::Result<u8> {
             None => {}
             Some(Err(why)) => refusal = why,
             Some(Ok::<Description, _>(description)) if call.machine.is_none() => {
-                if described.insert(description.start.setting.id()) {
-                    control::send(io::stdout(), &description)?;
-                }
+                let is_new = described.insert(description.start.setting.id());
+                is_new.then(|| control::send(io::stdout(), &description)).transpose()?;
             }
             Some(Ok(_)) => {
                 let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
