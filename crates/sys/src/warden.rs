@@ -99,7 +99,9 @@ pub enum FromWorker {
     },
     /// It is about to make this name, or to change its mode or times. Answered by [`ToWorker::Way`].
     AskWay(Name),
-    /// Not answered: the change that it announces next has no way that going back can close. The number is as an [`Self::Attempt`]'s.
+    /// It is about to make this name on a file server. Answered by [`ToWorker::Gate`].
+    AskGate(Name),
+    /// Not answered: the change that it announces next, or flushes, has no way that going back can close. The number is as an [`Self::Attempt`]'s.
     Unfenced(u64),
     /// Not answered: that call is over.
     Returned(u64),
@@ -234,6 +236,8 @@ pub enum ToWorker {
     /// Until the next checkpoint, names on that file system are to begin with this way to the root, which going back removes. It says whether
     /// that is sure to keep a late call out.
     Way(Option<(OsString, bool)>),
+    /// Until then, the files of that folder are to be made in this directory, and linked to their names.
+    Gate(Option<OsString>),
     /// The name is taken. The call must not be made, since it might find that free by then, of which the log has nothing.
     Taken,
     /// The directory is there already, since going back could not remove it. Tell the program that it has made it.

@@ -3,12 +3,13 @@
 //! Why it is safe. An attempt is among the warden's `unmade` ones from before its first record until the call may have changed something,
 //! and the next incarnation withdraws those. It [waits](await_calls) for the calls that the warden makes itself, so a member knows all their outcomes.
 
+use super::files::gates::{self, Owner, Purpose};
 use super::files::takings::{self, Call};
 use super::files::{TRUST_VARIABLE, claims, resolve};
 use super::logging::{await_lease, record};
 use super::state::{Term, Warden};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Driver, Over, Record, Taking};
+use lockclock_protocol::restart::{Attempt, Driver, Failure, Over, Record, Taking, UndoLog};
 use lockclock_sys::warden::{Change, Name, ToWorker};
 use rustix::io::Errno;
 
@@ -67,6 +68,10 @@ fn make(
         }
     };
     let calling = term.warden.calls.read().expect("a panic aborts");
+    if let Some(outcome) = pass(term, call)? {
+        note(&outcome);
+        return Ok(outcome);
+    }
     if call.way.is_some() {
         await_lease(term)?;
         let outcome = if call.receipt.is_some() {
@@ -86,11 +91,20 @@ fn make(
     let outcome = call.make(None);
     note(&outcome);
     drop(calling);
-    record(term, |recorder| {
-        recorder.note_returned(attempt);
-        Vec::new()
-    })
-    .map(|_| outcome)
+    record(term, |recorder| recorder.note_returned(attempt)).map(|_| outcome)
+}
+
+/// Makes a call by way of a [gate](super::files::gates), if it can. Nothing is recorded meanwhile, since an open file has a passing name.
+fn pass(term: &Term, call: &Call) -> Result<Option<Result<(), Errno>>, Over> {
+    let Some((passage, file)) = &call.passage else { return Ok(None) };
+    let (recorder, last) =
+        (term.with(|state| state.run.workers.recorder.clone())?, call.to.as_ref().unwrap_or(&call.from));
+    let mut recorder = recorder.lock().expect("a panic aborts");
+    let Some((gate, folder)) = recorder.gate_for(last, Purpose::Taking).zip(last.parent()) else {
+        return Ok(None);
+    };
+    await_lease(term)?;
+    Ok(passage.make(&call.from, file, &gate, folder))
 }
 
 /// Logs that an attempt has changed nothing, and tells whether the recorder is then settled.
@@ -122,7 +136,8 @@ pub fn way_to(term: &Term, pid: u32, name: &Name) -> Result<ToWorker, Over> {
     let mut way = None;
     record(term, |recorder| {
         way = recorder.way_to(term.me().boot, pid, name);
-        Vec::new()
+        // A gate may be made next, and only the log says where to look for that.
+        if way.as_ref().is_some_and(|it| !it.1) { recorder.take_records() } else { Vec::new() }
     })?;
     Ok(ToWorker::Way(way))
 }
@@ -130,4 +145,30 @@ pub fn way_to(term: &Term, pid: u32, name: &Name) -> Result<ToWorker, Over> {
 /// Returns once the warden makes no call for an earlier incarnation's worker.
 pub fn await_calls(warden: &Warden) {
     drop(warden.calls.write().expect("a panic aborts"));
+}
+
+/// Closes the [`gates`] through which an earlier incarnation's calls may have gone, but for those of the other members, who close
+/// their own. Gives the obstacle, if there is one that may pass.
+pub fn close_gates(term: &Term, log: &UndoLog) -> Result<Option<String>, Failure> {
+    let is_jobs = |inode| {
+        log.outstanding().any(|it| match it {
+            Record::Moved(_, birth, _) => birth.inode == inode,
+            Record::Writing(burst) => burst.found.birth.inode == inode,
+            _ => false,
+        })
+    };
+    for record in log.outstanding() {
+        let Record::Bin(bin, boot) = record else { continue };
+        let owner = match term.incarnation.members.iter().find(|it| it.boot == *boot) {
+            Some(member) if *member != term.me() => continue,
+            Some(_) => Owner::Living,
+            None => Owner::Lost,
+        };
+        match gates::close(bin.as_ref(), owner, &is_jobs) {
+            Ok(()) => {}
+            Err(error) if error.raw_os_error().is_none() => return Err(Failure::Obstacle(error.to_string())),
+            Err(error) => return Ok(Some(format!("{} cannot be emptied: {error}", bin.display()))),
+        }
+    }
+    Ok(None)
 }

@@ -13,6 +13,7 @@ pub mod drafts;
 mod durable;
 pub mod fences;
 mod foreign;
+pub mod gates;
 pub mod given;
 pub mod guards;
 pub mod inodes;

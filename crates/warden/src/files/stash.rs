@@ -7,7 +7,8 @@
 //! A *bin* is a private directory that is placed and removed in the same way. Calls by name [go through it](super::takings).
 
 use super::FIRST_DIRECTORY;
-use super::names::is_local;
+use super::gates::{self, Gates, Owner, Purpose};
+use super::names::{is_local, takes_late_writes};
 use lockclock_protocol::restart::{OldBytes, Record};
 use lockclock_sys::warden::STASH_PREFIX;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, unlinkat};
@@ -50,6 +51,7 @@ pub struct Bin {
     path: PathBuf,
     /// How many have been given out.
     names: u64,
+    gates: Gates,
 }
 
 impl Bin {
@@ -160,20 +162,30 @@ impl Stashes {
         })
     }
 
-    /// This warden's bin on the device of this name's folder. If it is new, that is added to the `records`. None lies where programs may be looking for tasks.
+    /// This warden's bin on the device of this name's folder. If it is new, that is added to the `records`. None lies where programs may be looking for
+    /// tasks, but as the last resort on a file server, where the job could otherwise not outlive a machine.
     pub fn bin(&mut self, original: &Path, warden: u64, records: &mut Vec<Record>) -> Option<&mut Bin> {
         let (own, device) = (FIRST_DIRECTORY.as_deref(), original.parent()?.metadata().ok()?.dev());
         let bin = self.bins.entry(device).or_insert_with(|| {
-            let unused = hiding_places(original, own).into_iter().filter(|it| !is_used(it, original, own));
+            let is_needed = takes_late_writes(original);
+            let unused = hiding_places(original, own)
+                .into_iter()
+                .filter(|it| is_needed || !is_used(it, original, own));
             let places = self.data.as_deref().into_iter().chain(unused);
             let places = places.filter(|it| it.metadata().is_ok_and(|it| it.dev() == device));
             let make = |path: &PathBuf| fs::DirBuilder::new().mode(0o700).create(path).is_ok();
             let path = places.map(|it| it.join(new_name())).find(make)?;
             self.new.push(path.clone());
             records.push(Record::Bin(path.clone().into(), warden));
-            Some(Bin { path, names: 0 })
+            Some(Bin { path, names: 0, gates: Gates::default() })
         });
         bin.as_mut()
+    }
+
+    /// The gate for a folder, if its device has a bin.
+    pub fn gate(&mut self, folder: &Path, purpose: Purpose) -> Option<PathBuf> {
+        let Bin { path, gates, .. } = self.bins.get_mut(&folder.metadata().ok()?.dev())?.as_mut()?;
+        gates.of(path, folder, purpose)
     }
 
     /// To be called before their records are logged.
@@ -240,6 +252,12 @@ pub fn remove<'a>(stashes: impl IntoIterator<Item = &'a PathBuf>) {
 
 /// A file server's client gives a hidden name to what is still open, and that must stay.
 fn remove_bin(path: &Path) -> io::Result<()> {
+    // One of the program's files may be in a gate, and the bin then stays.
+    gates::close(path, Owner::Living, &|_| false).inspect_err(|error| {
+        if error.raw_os_error().is_none() {
+            lockclock_launch::terminal::say(format_args!("{error}"));
+        }
+    })?;
     // Once another machine has removed it, any user may put a link in its place.
     let bin = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
     for entry in Dir::read_from(&bin)? {
@@ -250,7 +268,9 @@ fn remove_bin(path: &Path) -> io::Result<()> {
                 outcome => outcome,
             }
             // Other machines are removing it too, and none may go on before it is gone.
-            .or_else(|error| if error == Errno::NOENT { Ok(()) } else { Err(error) })?;
+            .or_else(|error| {
+                if [Errno::NOENT, Errno::NOTEMPTY].contains(&error) { Ok(()) } else { Err(error) }
+            })?;
         }
     }
     fs::remove_dir(path)

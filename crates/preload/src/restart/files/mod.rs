@@ -5,6 +5,7 @@
 mod changes;
 mod claims;
 mod detours;
+mod gates;
 mod inputs;
 mod line;
 mod listings;

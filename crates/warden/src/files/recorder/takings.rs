@@ -1,6 +1,7 @@
 //! The records by which going back knows [who has taken a name away](super::super::claims), and the ways of calls by name.
 
 use super::Recorder;
+use crate::files::gates::Purpose;
 use crate::files::names::{is_local, is_posix, resolve, takes_late_writes};
 use crate::files::sight;
 use crate::files::takings::Call;
@@ -8,6 +9,7 @@ use lockclock_protocol::restart::{Attempt, Record, Taking};
 use lockclock_sys::warden::{Change, Name};
 use std::ffi::OsString;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 impl Recorder {
     /// The [way](lockclock_sys::warden::ToWorker::Way) for a name, under this warden. A new bin is logged with the change that follows.
@@ -22,10 +24,15 @@ impl Recorder {
         self.records.extend((!self.has_given_up).then_some(Record::Unfenced(call, warden)));
     }
 
-    pub fn note_returned(&mut self, call: Attempt) {
-        if !self.has_given_up {
-            self.send_soon(Record::Returned(call));
-        }
+    /// The record of its end, which cannot wait: until the log has it, the loss of this machine stops the job.
+    pub fn note_returned(&mut self, call: Attempt) -> Vec<Record> {
+        self.records.extend((!self.has_given_up).then_some(Record::Returned(call)));
+        self.take_records()
+    }
+
+    /// The gate for this name, if its file system has a bin that the log has.
+    pub fn gate_for(&mut self, path: &Path, purpose: Purpose) -> Option<PathBuf> {
+        self.stashes.gate(path.parent().filter(|_| !self.has_given_up)?, purpose)
     }
 
     /// For an attempt that has been prepared, if it is to rename or remove something: adds to its `records`, and gives the call
@@ -59,7 +66,8 @@ impl Recorder {
             // A checkpoint knows a removed file that is open or mapped by its last name.
             let is_open = || sight::descriptors_on(pid, &now).next().is_some() || sight::maps(pid, &from);
             let is_plain_unlink = to.is_none() && flags == 0 && now.is_file();
-            Some(Call {
+            let mut call = Call {
+                passage: None,
                 may_be_binned: is_contested && is_plain_unlink && !is_local && is_posix(&from) && !is_open(),
                 is_held: is_local && now.is_file() && to.is_none(),
                 way: bin.as_ref().map(|it| it.way()),
@@ -68,7 +76,14 @@ impl Recorder {
                 from: as_given(name)?,
                 to,
                 flags,
-            })
+            };
+            if call.way.is_some() && takes_late_writes(&from) {
+                let is_open = |path: &Path, it: &_| {
+                    sight::descriptors_on(pid, it).next().is_some() || sight::maps(pid, path)
+                };
+                call.passage = call.plan_passage(&now, is_contested, is_open).map(|it| (it, now));
+            }
+            Some(call)
         });
         records.extend(call.iter().filter(|it| it.way.is_none()).map(|_| Record::Unfenced(attempt, warden)));
         if let Some((place, pending)) = place.zip(self.pending.get_mut(&attempt)) {
