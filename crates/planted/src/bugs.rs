@@ -458,6 +458,8 @@ pub enum Bug {
     DroppedPagesForgotten,
     /// It gives a silent machine up after the short timeout, though it cannot go back.
     BarredJobIsImpatient,
+    /// So do the members below the silent one in the tree, who lack the record that bars it.
+    BarPassesOnlyAlongTheTree,
     /// A machine that is much smaller than the others ends the job when its memory runs out.
     SmallMachineEndsJob,
     /// A job goes back to its start, though it has changed files.

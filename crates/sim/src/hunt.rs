@@ -94,6 +94,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyUnlockEndsCut,
     Bug::AnyHomeIsAWitness,
     Bug::AnyWitnessWillDo,
+    Bug::BarPassesOnlyAlongTheTree,
     Bug::BarredJobIsImpatient,
     Bug::BiasHidesStalePages,
     Bug::DroppedPagesForgotten,

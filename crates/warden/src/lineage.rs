@@ -8,6 +8,7 @@
 //! a stranger only if every such thread has been followed from its first child on, and no ring has ever been full.
 
 use lockclock_launch::threads;
+use lockclock_sys::warden::{COMMAND_VARIABLE, NODES_FILES};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
@@ -169,8 +170,25 @@ impl Drop for Ring {
 }
 
 /// Whether a process was started as a node or worker of the job that has this `founder`, by any warden under this kernel.
+///
+/// A worker that has been brought back has its checkpoint's variables, which may be an earlier command's. It is known by its node.
 pub fn bears_mark(pid: u32, founder: u64) -> bool {
-    let (start, end) = (format!("{}=", lockclock_sys::warden::COMMAND_VARIABLE), format!(" {founder}"));
+    let parent = || {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+    };
+    // A node also adopts the orphans among the program's children.
+    let is_nodes = |it: std::fs::DirEntry| {
+        std::fs::read_link(it.path())
+            .is_ok_and(|it| it.as_os_str().as_encoded_bytes().starts_with(NODES_FILES.as_bytes()))
+    };
+    has_variable(pid, founder)
+        || parent().is_some_and(|it| has_variable(it, founder))
+            && std::fs::read_dir(format!("/proc/{pid}/fd")).is_ok_and(|all| all.flatten().any(is_nodes))
+}
+
+fn has_variable(pid: u32, founder: u64) -> bool {
+    let (start, end) = (format!("{}=", COMMAND_VARIABLE), format!(" {founder}"));
     let is_mark =
         |variable: &[u8]| variable.starts_with(start.as_bytes()) && variable.ends_with(end.as_bytes());
     std::fs::read(format!("/proc/{pid}/environ")).is_ok_and(|all| all.split(|&byte| byte == 0).any(is_mark))

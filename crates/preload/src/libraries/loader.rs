@@ -5,7 +5,7 @@
 
 use super::catalogue::{self, File, Request, Stored};
 use super::is_private;
-use crate::base::context::{Solo, me};
+use crate::base::context::{Flag, Solo, me};
 use crate::base::image::{self, Object, Withheld};
 use crate::base::own_addresses::for_library;
 use crate::base::stop;
@@ -57,6 +57,8 @@ struct Progress {
 
 pub(super) static DLOPEN: Next = Next::new("dlopen\0");
 static PROGRESS: Solo<Option<Progress>> = Solo::new();
+/// Whether the program's thread is within an [`open`].
+pub static IS_AT_WORK: Flag = Flag::new();
 static LOADERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 
 /// Has the loader serve the request. If it fails, `dlerror` says why.
@@ -67,7 +69,9 @@ pub fn open(request: &Request, expected: Vec<File>) -> Option<(*mut c_void, Vec<
     // SAFETY: the name is null or a C string.
     let load = || unsafe { open_for(request.caller, name, request.mode) };
     // It runs the constructors of private libraries, whose blocks a deputy must be able to use.
+    let was_at_work = IS_AT_WORK.replace(true);
     let handle = crate::heap::malloc::unshared(load);
+    IS_AT_WORK.set(was_at_work);
     let progress = PROGRESS.with(|progress| std::mem::replace(progress, outer))?;
     if handle.is_null() { None } else { Some((handle, progress.arrivals)) }
 }

@@ -21,7 +21,7 @@ use super::lapses::Lapses;
 use super::packed::Packed;
 use super::selection::{Candidate, MAX_VOTES_AGE, Selection, Tie, Vote, Watch};
 use super::witness::Nomination;
-use super::{Beat, Holding, Incarnation, Peer, Ranking};
+use super::{Beat, CheckpointId, Holding, Incarnation, Peer, Ranking};
 use crate::membership::STRANDED_PATIENCE;
 use crate::types::job::Ending;
 use sending::Sending;
@@ -237,6 +237,7 @@ impl Agreement {
     /// Takes a beat that was sent in the current incarnation.
     fn handle_colleagues(&mut self, beat: &Beat, now: Duration) {
         self.own.has_failed |= beat.has_failed;
+        self.note_barred(beat.barred_in);
         if let Some((changes, vote)) = beat.vote.as_ref().filter(|_| self.places.contains_key(&beat.from))
             && self.votes.get(&beat.from).is_none_or(|known| known.0 < *changes)
             && let Some(mut vote) = vote.unpack()
@@ -330,6 +331,13 @@ impl Agreement {
             self.audience.note_sleep(slept, now);
             self.lacking_since = self.lacking_since.map(|since| now.min(since + slept));
         }
+    }
+
+    /// Notes the last interval in which this member knows the job to have been barred, and gives the last of which any has told.
+    pub(super) fn note_barred(&mut self, interval: Option<CheckpointId>) -> Option<CheckpointId> {
+        planted::bug!(BarPassesOnlyAlongTheTree => return interval);
+        self.own.barred_in = self.own.barred_in.max(interval);
+        self.own.barred_in
     }
 
     /// Whether this member must stop, and vote. To do so later only delays a successor, since no lease depends on it. So it has
@@ -621,7 +629,7 @@ impl Agreement {
             Default::default();
         (self.election, self.unreached, self.votes, self.witness) = Default::default();
         (self.lacking_since, self.awaited, self.lease, self.calm_until) = Default::default();
-        (self.entered, self.has_broken_link) = (now, false);
+        (self.entered, self.has_broken_link, self.own.barred_in) = (now, false, None);
         self.lapses.end_healing();
         self.gone = &self.gone - &std::mem::take(&mut self.late);
         // The time since a beat that was not expected says nothing of its sender.

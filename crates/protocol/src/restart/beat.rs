@@ -4,7 +4,7 @@ use super::audience::Post;
 use super::packed::Packed;
 use super::selection::Vote;
 use super::witness::Nomination;
-use super::{Holding, Incarnation, Peer};
+use super::{CheckpointId, Holding, Incarnation, Peer};
 use crate::types::job::Ending;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -38,6 +38,8 @@ pub struct Beat {
     pub(super) healed_links: u64,
     /// Whether the sender has just heard the job's head.
     pub(super) hears_head: bool,
+    /// The last interval in which the job is known to have been barred. That record passes along the tree, and stops at a silent member.
+    pub(super) barred_in: Option<CheckpointId>,
     /// Whether some member is known to have voted.
     pub(super) has_failed: bool,
     /// The sender's, with a number that counts its changes. It comes only to one who has a post, and lacks it.

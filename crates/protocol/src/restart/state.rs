@@ -238,8 +238,9 @@ impl State {
         if self.may_go() {
             self.agreement.give_up(Ending { status: 0, reason: Some(HAS_LEFT.into()) });
         }
-        self.run.is_over |=
-            self.agreement.must_stop(self.is_barred(), now) || self.agreement.ending().is_some();
+        let barred_in = self.agreement.note_barred(self.run.barred_in);
+        let is_barred = self.heritage.as_ref().is_some_and(|it| barred_in >= Some(it.manifest.id));
+        self.run.is_over |= self.agreement.must_stop(is_barred, now) || self.agreement.ending().is_some();
         is_new
     }
 

@@ -263,6 +263,20 @@ pub fn a_job_that_has_named_no_mode_outwaits_an_outage_and_a_silence_that_it_cou
 }
 
 #[test]
+pub fn so_it_does_if_it_is_barred_while_a_member_with_others_below_it_is_silent() {
+    let mut crowd = crowd();
+    crowd.be_patient(12 * TIMEOUT);
+    crowd.cut = between(&[crowd.ranking()[1]], &Vec::from_iter(0..MACHINES));
+    crowd.run_for(TIMEOUT / 5);
+    let is_logged = crowd.log(0, Record::Irreversible("used the network".into()));
+    crowd.run_for(3 * TIMEOUT);
+    crowd.cut = between(&[], &[]);
+    crowd.run_for(3 * TIMEOUT);
+    assert_eq!(crowd.latest().map(|it| it.number), Some(0), "the job has not waited");
+    assert!(is_logged.get());
+}
+
+#[test]
 fn but_goes_back_as_soon_as_ever_while_it_can() {
     let mut crowd = crowd();
     crowd.be_patient(12 * TIMEOUT);

@@ -227,6 +227,7 @@ catches! {
     unbarred_flow: OutputFlowsUnbarred by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back saying "is undone",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
     impatience: BarredJobIsImpatient by a_job_that_has_named_no_mode_outwaits_an_outage_and_a_silence_that_it_could_not_go_back_from saying "has not waited",
+    uninformed_impatience: BarPassesOnlyAlongTheTree by so_it_does_if_it_is_barred_while_a_member_with_others_below_it_is_silent saying "has not waited",
     fatal_smallness: SmallMachineEndsJob by a_small_machine_that_runs_out_of_memory_leaves saying "by a small machine",
     careless_rewind: RewindIgnoresFiles by a_job_that_loses_both_copies_goes_back_to_its_disks_or_its_start_if_it_can saying "is undone",
     report_by_proxy: ReportOnlyByProxy by a_home_waits_for_the_locks_that_a_member_carries_over,

@@ -141,6 +141,10 @@ fn end_call_for_other_signals(context: &mut ucontext_t) {
 
 /// The program's signals wait until the pause is wholly over. A repeated request that comes during it is answered by it.
 fn take_pause() {
+    // It could not be saved with the loader's lock and files, and would spoil the attempt. It will be asked again.
+    if crate::libraries::loader::IS_AT_WORK.get() {
+        return;
+    }
     Signals::ALL_BUT_TRAPS.without(PAUSE_SIGNAL).during(libc::SIG_BLOCK, || {
         pause::during(|| if is_rank() { rank::take_pause(stand_still) } else { stand_still() })
     });

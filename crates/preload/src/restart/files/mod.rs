@@ -220,6 +220,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
         let has_found_nothing = write.as_ref().is_some_and(|it| it.finds_nothing);
         let mut result = make_in_two_steps(call, &detour, has_found_nothing)
             .unwrap_or_else(|| detours::make(call, &detour, make_plainly));
+        // Until the log has its end, the loss of this machine may stop the job.
+        drop(detour);
         if let Some(write) = write {
             result = runtime::privately(|| write.conclude(result));
         }

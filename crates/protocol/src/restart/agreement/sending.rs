@@ -5,7 +5,7 @@ use crate::restart::audience::Post;
 use crate::restart::lapses::beat_gap;
 use crate::restart::packed::Packed;
 use crate::restart::witness::Nomination;
-use crate::restart::{Beat, Incarnation, Peer};
+use crate::restart::{Beat, CheckpointId, Incarnation, Peer};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ struct News {
     name: Option<(Peer, u32)>,
     post: Option<Post>,
     has_failed: bool,
+    barred_in: Option<CheckpointId>,
     silent: Option<Vec<Peer>>,
     nomination: Option<Nomination>,
     shown: u64,
@@ -158,6 +159,7 @@ impl Agreement {
             name,
             post,
             has_failed,
+            barred_in: self.own.barred_in,
             silent,
             nomination,
             shown,
