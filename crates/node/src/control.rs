@@ -66,6 +66,8 @@ pub enum Notice {
     },
     /// It has become a member of the job.
     Joined,
+    /// One turn of its loop is taking long, so it answers no survey. It says so again and again.
+    Busy,
     /// Its machine [is undersized](crate::plan::Plan::is_undersized), and has run out of memory.
     Exhausted,
     /// The program needs the memory that checkpoints have on its machine. It says so again and again.

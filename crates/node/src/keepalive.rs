@@ -1,10 +1,12 @@
 //! A thread that speaks for the event loop while one turn of it takes long.
 //!
 //! A section of a gigabyte keeps the loop busy for seconds, and no heartbeat leaves meanwhile. This thread
-//! then tells the voters that the node is slow, not dead. It renews no lease, so it cannot make anything
+//! then tells the voters and the launcher that the node is slow, not dead. It renews no lease, so it cannot make anything
 //! unsafe; and it stops with the process, so a paused or cut-off machine is missed as soon as ever.
 
 use crate::clock::now;
+use crate::control::Notice;
+use crate::launcher::Launcher;
 use crate::net::{DirectSender, Network};
 use lockclock_protocol::Time;
 use lockclock_protocol::node::Node;
@@ -30,12 +32,14 @@ pub struct Keepalive {
 
 impl Keepalive {
     /// `interval` is the node's [`Node::heartbeat_interval`].
-    pub fn start(interval: Duration) -> io::Result<Self> {
+    pub fn start(interval: Duration, launcher: &Launcher) -> io::Result<Self> {
         let excuse = Arc::new(Mutex::new(Excuse { left: now(), letters: Vec::new() }));
-        let shared = Arc::downgrade(&excuse);
+        let (shared, tell) = (Arc::downgrade(&excuse), launcher.teller());
         lockclock_sys::tasks::spawn("keepalive", move || {
             while let Some(excuse) = shared.upgrade() {
-                excuse.lock().expect("a panic aborts").send_if_due(interval);
+                if excuse.lock().expect("a panic aborts").send_if_due(interval) {
+                    tell(Notice::Busy);
+                }
                 std::thread::sleep(interval);
             }
         })?;
@@ -54,9 +58,12 @@ impl Keepalive {
 }
 
 impl Excuse {
-    fn send_if_due(&self, interval: Duration) {
-        if (interval * 2..LONGEST_TURN).contains(&(now() - self.left)) {
+    /// Tells whether it was.
+    fn send_if_due(&self, interval: Duration) -> bool {
+        let is_due = (interval * 2..LONGEST_TURN).contains(&(now() - self.left));
+        if is_due {
             self.letters.iter().for_each(|(door, text)| door.send(text));
         }
+        is_due
     }
 }

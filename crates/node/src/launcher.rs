@@ -18,7 +18,7 @@ const MAX_BACKLOG: usize = 8;
 /// The launcher, as a node sees it.
 pub struct Launcher {
     pub orders: Receiver<Order>,
-    notices: Sender<Notice>,
+    notices: Arc<Sender<Notice>>,
     writer: JoinHandle<()>,
     backlog: Arc<AtomicUsize>,
     gone: Arc<AtomicBool>,
@@ -47,7 +47,7 @@ impl Launcher {
                 control::send(&connection, &notice).inspect(|()| _ = unwritten.fetch_sub(1, SeqCst))
             });
         })?;
-        Ok(Self { orders, notices, writer, backlog, gone })
+        Ok(Self { orders, notices: Arc::new(notices), writer, backlog, gone })
     }
 
     /// Whether the launcher has died, so that the node is killing its workers and is about to exit.
@@ -63,6 +63,17 @@ impl Launcher {
     pub fn tell(&self, notice: Notice) {
         self.backlog.fetch_add(1, SeqCst);
         let _ = self.notices.send(notice);
+    }
+
+    /// Gives another thread a way to tell it something that can be left out, for as long as this lasts.
+    pub fn teller(&self) -> impl Fn(Notice) + Send + use<> {
+        let (notices, backlog) = (Arc::downgrade(&self.notices), self.backlog.clone());
+        move |notice| {
+            if let Some(notices) = notices.upgrade().filter(|_| backlog.load(SeqCst) < MAX_BACKLOG) {
+                backlog.fetch_add(1, SeqCst);
+                let _ = notices.send(notice);
+            }
+        }
     }
 
     /// Waits until the last notice has been written.

@@ -188,3 +188,15 @@ fn a_program_that_kills_itself_ends_with_its_output_and_its_status() {
         assert!(!said.contains("going back"), "{story}: {said}");
     }
 }
+
+#[test]
+fn a_node_in_a_long_turn_is_slow_and_not_dead() {
+    let sandbox = sandbox();
+    let holder = sandbox.compile_plain("tests/programs/long_turn.c", &[]);
+    let (job, _) = start(&sandbox, 3, "hold");
+    let node = node(&await_protection(&sandbox, &job), 1);
+    let held =
+        sandbox.command(holder).args([node.to_string(), SILENCE.as_secs().to_string()]).status().unwrap();
+    let said = finish(&sandbox, job);
+    assert!(matches!(held.code(), Some(0 | 77)) && !said.contains("silent"), "{held}: {said}");
+}

@@ -401,6 +401,7 @@ impl<'a> Supervisor<'a> {
             }
             Notice::Died(death) => self.announce_death(death),
             Notice::Changed { lost, joined } => self.handle_change(&lost, &joined),
+            Notice::Busy => self.survey.excuse(slot),
             Notice::Snapshot(snapshot) => {
                 if snapshot.slot == slot
                     && snapshot.status.id.is_some()

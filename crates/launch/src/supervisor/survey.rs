@@ -94,7 +94,12 @@ impl Survey {
         known.snapshot = Some(snapshot);
     }
 
-    /// To be asked after each round: for each of the launcher's own nodes that has missed it, the time since it first did.
+    /// A node is in a long turn. It is slow, and not silent.
+    pub fn excuse(&mut self, slot: Slot) {
+        self.at(slot).silence = None;
+    }
+
+    /// To be asked after each round: for each of the launcher's own nodes that has missed it, the time since it first did, or was last excused.
     pub fn mute(&mut self) -> Vec<Duration> {
         let missing = Vec::from_iter(self.missing(false));
         missing

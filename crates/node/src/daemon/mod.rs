@@ -159,7 +159,7 @@ impl<'a> Daemon<'a> {
     /// Serves until the job is over, or goes on without this node.
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
-        let mut keepalive = Keepalive::start(self.node.heartbeat_interval())?;
+        let mut keepalive = Keepalive::start(self.node.heartbeat_interval(), self.launcher)?;
         if self.slot == Slot(0) {
             // Those that started earlier have their join requests ready, and would otherwise wait to repeat them.
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
