@@ -539,3 +539,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Sixteen machines, for the release](3122-sixteen-machines-for-the-release.md)
 - [The check of 0.5](3130-the-check-of-0.5.md)
 - [Installing the release](3140-installing-the-release.md)
+- [What has changed since the last answer](3240-what-has-changed-since-the-last-answer.md)
+- [Every way to store](3241-every-way-to-store.md)

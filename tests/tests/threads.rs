@@ -12,10 +12,14 @@ mod endings;
 mod failures;
 #[path = "threads/files.rs"]
 mod files;
+#[path = "threads/inner_stores.rs"]
+mod inner_stores;
 #[path = "threads/kept_pages.rs"]
 mod kept_pages;
 #[path = "threads/libcs_state.rs"]
 mod libcs_state;
+#[path = "threads/long_sections.rs"]
+mod long_sections;
 #[path = "threads/mapped_files.rs"]
 mod mapped_files;
 #[path = "threads/mapped_signs.rs"]

@@ -17,6 +17,9 @@ const LARGE_BYTES: usize = 4 << 20;
 /// otherwise fault all that in afresh each time.
 const KEPT_BYTES: usize = 32 << 20;
 
+/// The arena grows by at least one part in so many. Each growth may add a segment, and `dlmalloc` goes through all of them at the next.
+const GROWTH_SHARE: usize = 16;
+
 static ARENA: Mutex<Dlmalloc<Kernel>> = Mutex::new(Dlmalloc::new_with_allocator(Kernel));
 static ARENA_BYTES: AtomicUsize = AtomicUsize::new(0);
 
@@ -102,6 +105,7 @@ struct Kernel;
 // SAFETY: it gives fresh zeroed mappings, and unmaps only what it is told to.
 unsafe impl dlmalloc::Allocator for Kernel {
     fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+        let size = size.max((ARENA_BYTES.load(Relaxed) / GROWTH_SHARE).next_multiple_of(PAGE_SIZE));
         ARENA_BYTES.fetch_add(size, Relaxed);
         (map(size), size, 0)
     }
@@ -133,5 +137,20 @@ unsafe impl dlmalloc::Allocator for Kernel {
 
     fn page_size(&self) -> usize {
         PAGE_SIZE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use dlmalloc::Allocator;
+
+    #[test]
+    fn a_large_arena_has_few_segments() {
+        let (mut bytes, mut segments) = (0, 0);
+        while bytes < 1 << 30 {
+            (bytes, segments) = (bytes + Kernel.alloc(64 << 10).1, segments + 1);
+        }
+        assert!(segments < 200, "a gigabyte has taken {segments}");
     }
 }

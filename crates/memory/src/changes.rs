@@ -6,6 +6,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, btree_map};
 use std::fmt;
+use std::ops::Range;
 
 /// A diff for each of some pages, in page order. None of them is empty.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -59,6 +60,14 @@ impl Changes {
     /// The pages that have a diff.
     pub fn pages(&self) -> impl Iterator<Item = Page> {
         self.iter().map(|(page, _)| page)
+    }
+
+    /// Those of them that lie in a range.
+    pub fn pages_within(&self, pages: Range<Page>) -> impl Iterator<Item = Page> {
+        let first = self.first.as_ref().map(|it| it.0).filter(|page| pages.contains(page));
+        first
+            .into_iter()
+            .chain(self.rest.iter().flat_map(move |rest| rest.range(pages.clone()).map(|it| *it.0)))
     }
 
     fn diffs(&self) -> impl Iterator<Item = &PageDiff> {

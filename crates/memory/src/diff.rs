@@ -359,6 +359,11 @@ impl PageDiff {
         })
     }
 
+    /// A bit for each byte of the page, which is set if that has a value.
+    pub fn bits(&self) -> [u64; LINES] {
+        Bitmap::from_iter(self.masks()).0
+    }
+
     pub(crate) fn masks(&self) -> impl Iterator<Item = &Mask> {
         self.layers.iter().map(|layer| &layer.mask)
     }

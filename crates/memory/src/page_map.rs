@@ -52,6 +52,11 @@ impl PageMap {
         }
     }
 
+    /// Takes out its pages in the lowest block.
+    pub fn pop_first(&mut self) -> Option<(Block, PageSet)> {
+        self.0.pop_first()
+    }
+
     /// Its pages in one block.
     pub fn of(&self, block: Block) -> PageSet {
         self.0.get(&block).copied().unwrap_or_default()

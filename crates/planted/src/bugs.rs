@@ -124,6 +124,10 @@ pub enum Bug {
     BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made from a bypass, as if the page were granted.
     BypassKept,
+    /// A worker with many copies is not told where its node has written to the image.
+    NodesWritesUnnamed,
+    /// Nor where another worker of its node has.
+    NeighboursStoresUnnamed,
     /// A window lacks what the worker's open sections have stored there.
     WindowLacksOwnBytes,
     /// A window stays open through an acquire that the node has answered.

@@ -158,6 +158,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::MeshForgetsOtherBorrowers,
     Bug::MeshIgnoresOutsiders,
     Bug::MonitorsBlamed,
+    Bug::NeighboursStoresUnnamed,
+    Bug::NodesWritesUnnamed,
     Bug::MovedShardServesAtOnce,
     Bug::NestedBytesNotRepeated,
     Bug::NewcomerLeftIdle,

@@ -32,8 +32,8 @@ staged! { (), hear() =>
     fn [recv](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, flags: c_int) -> isize;
     fn [recvfrom](
         fd: c_int, buffer: *mut c_void => Fills(count), count: usize, flags: c_int,
-        from: *mut sockaddr => Updates(length.as_ref().map_or(0, |&length| length as usize)),
-        length: *mut socklen_t => Updates(size_of::<socklen_t>()),
+        from: *mut sockaddr => Updates(length.as_ref().map_or(0, |&length| length as usize), Measured(length)),
+        length: *mut socklen_t => Updates(size_of::<socklen_t>(), Whole),
     ) -> isize;
 }
 

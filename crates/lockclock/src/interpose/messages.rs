@@ -1,6 +1,6 @@
 //! Staging for `sendmsg`, `recvmsg` and their kin, whose pointers lead to more pointers.
 
-use super::{Stage, Use};
+use super::{Stage, Use, Written};
 use libc::{mmsghdr, msghdr};
 
 /// Private copies of the headers of a socket's messages, and of all that they point to.
@@ -20,8 +20,11 @@ impl Messages {
     /// The headers and all that they point to must be good until [`Messages::finish`].
     pub unsafe fn lend(start: *mut msghdr, count: Option<usize>, receives: bool) -> Self {
         type Usage = fn(usize) -> Use;
-        let (data, rest): (Usage, Usage) =
-            if receives { (Use::Scatters, Use::Updates) } else { (Use::Gathers, Use::Reads) };
+        let (data, rest): (Usage, Usage) = if receives {
+            (Use::Scatters, |length| Use::Updates(length, Written::Nothing))
+        } else {
+            (Use::Gathers, Use::Reads)
+        };
         let originals = start.cast::<mmsghdr>();
         // SAFETY: the caller's promise covers the headers and all that they point to.
         let lend_one = |index| unsafe {
@@ -45,12 +48,16 @@ impl Messages {
     /// # Safety
     /// As for [`Messages::lend`].
     pub unsafe fn finish(self, result: isize) {
-        for (index, (header, stage)) in self.headers.into_iter().zip(self.stages).enumerate() {
+        for (index, (header, mut stage)) in self.headers.into_iter().zip(self.stages).enumerate() {
             let length = match usize::try_from(result) {
                 Ok(length) if !self.is_list => Some(length),
                 Ok(done) if index < done => Some(header.msg_len as usize),
                 _ => None,
             };
+            if length.is_some() {
+                stage.note_written(header.msg_hdr.msg_name.cast(), header.msg_hdr.msg_namelen as usize);
+                stage.note_written(header.msg_hdr.msg_control.cast(), header.msg_hdr.msg_controllen);
+            }
             // SAFETY: as for `lend`.
             unsafe {
                 stage.finish(length.unwrap_or(0) as isize);

@@ -17,7 +17,7 @@ pub mod upkeep;
 
 pub(crate) use foreign::guard_locks;
 pub use messages::Messages;
-pub use stage::{Stage, Use};
+pub use stage::{Stage, Use, Written};
 pub use successors::next_definition;
 
 use libc::{c_int, c_void};
@@ -68,7 +68,8 @@ macro_rules! staged {
         #[inline(never)]
         #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
         unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
-            use $crate::interpose::Use::*;
+            #[allow(unused_imports, reason = "few functions update a buffer")]
+            use $crate::interpose::{Use::*, Written::*};
             let real = $crate::next!(fn $name($($type),*) -> $result);
             let mut stage = $crate::interpose::Stage::default();
             // SAFETY: the caller owes libc's function pointers that are good for these uses.

@@ -122,9 +122,10 @@ unsafe extern "C" fn pthread_sigmask(how: c_int, new: *const sigset_t, old: *mut
         let mut stage = Stage::default();
         let new = allowed.as_mut().map_or(std::ptr::null_mut(), std::ptr::from_mut);
         let new = stage.lend(new.cast(), Use::Reads(size_of::<sigset_t>()));
-        let old = stage.lend(old.cast(), Use::Updates(size_of::<sigset_t>()));
+        let old = stage
+            .lend(old.cast(), Use::Updates(size_of::<sigset_t>(), super::Written::First(size_of::<u64>())));
         let error = real_sigmask()(how, new.cast(), old.cast());
-        stage.finish(0);
+        stage.finish(-error as isize);
         if let Some(set) = allowed.filter(|_| error == 0 && !inside()) {
             note_step(|signal| match (libc::sigismember(&set, signal) == 1, how) {
                 (true, libc::SIG_UNBLOCK) | (false, libc::SIG_SETMASK) => Some(Step::Unblock),

@@ -4,9 +4,11 @@
 //! `EFAULT`, or stops short. Touching the pages first would not do, since one fault may evict another's page.
 
 use crate::runtime::{fatal, is_beyond_kernel, privately};
-use libc::iovec;
+use libc::{iovec, pollfd};
 use lockclock_memory::PAGE_SIZE;
 use std::alloc::{Layout, alloc, dealloc};
+use std::mem::offset_of;
+use std::ops::Range;
 
 /// The most that Linux moves in one call. No more than this is ever copied for one buffer.
 const MAX_TRANSFER: usize = 0x7FFF_F000;
@@ -23,11 +25,58 @@ pub enum Use {
     /// Writes at most so many bytes, and returns how many.
     Fills(usize),
     /// May read and write so many bytes.
-    Updates(usize),
+    Updates(usize, Written),
     /// Reads the buffers of so many `iovec`s.
     Gathers(usize),
     /// Writes the buffers of so many `iovec`s in turn, and returns how many bytes.
     Scatters(usize),
+}
+
+/// Which bytes of a buffer that it updates a function is sure to write. They are stored even if they seem unchanged: what they held may be
+/// an outer section's, which an inner one's unlock would not save. Of the others, only those are stored that have changed.
+#[derive(Clone, Copy)]
+pub enum Written {
+    /// None.
+    Nothing,
+    /// All, unless it fails.
+    Whole,
+    /// The first so many, unless it fails.
+    First(usize),
+    /// The last so many, unless it fails.
+    Last(usize),
+    /// All, if its result is above zero.
+    IfAny,
+    /// All, unless its result is zero.
+    IfCutShort,
+    /// Elements of this size, as many as its result says, after so many bytes.
+    Counted(usize, usize),
+    /// As many as it says in the `socklen_t` at this address, which is lent later if at all.
+    Measured(*const u32),
+    /// The `revents` of each `pollfd`, unless it fails.
+    Events,
+}
+
+impl Written {
+    /// Their offsets in a buffer of this length.
+    ///
+    /// # Safety
+    /// A pointer must be null or good.
+    unsafe fn ranges(self, length: usize, result: isize) -> impl Iterator<Item = Range<usize>> {
+        let (first, period) = match self {
+            Self::IfCutShort if result != 0 => (0..length, length),
+            _ if result < 0 => (0..0, length),
+            Self::Whole => (0..length, length),
+            Self::IfAny if result > 0 => (0..length, length),
+            Self::First(count) => (0..count, length),
+            Self::Last(count) => (length.saturating_sub(count)..length, length),
+            Self::Counted(size, header) => (0..header + size * result as usize, length),
+            // SAFETY: the caller's promise.
+            Self::Measured(at) if !at.is_null() => (0..unsafe { at.read_unaligned() } as usize, length),
+            Self::Events => (offset_of!(pollfd, revents)..size_of::<pollfd>(), size_of::<pollfd>()),
+            _ => (0..0, length),
+        };
+        (0..length).step_by(period).map(move |at| at + first.start..length.min(at + first.end))
+    }
 }
 
 /// The copies made for one call. It costs nothing while all that it is shown is private.
@@ -48,8 +97,8 @@ struct PrivateCopy {
 /// What is copied back.
 enum Back {
     Nothing,
-    /// The bytes that the call changed, given what the buffer held before.
-    Changes(Vec<u8>),
+    /// The bytes that the call wrote or changed, given what the buffer held before.
+    Changes(Vec<u8>, Written),
     /// What the call filled, given that the buffers before this one take so many bytes.
     Filled {
         after: usize,
@@ -71,7 +120,9 @@ impl Stage {
                 }
                 Use::Text => pointer,
                 Use::Reads(length) => self.copy_if_shared(pointer, length, Back::Nothing),
-                Use::Updates(length) => self.copy_if_shared(pointer, length, Back::Changes(Vec::new())),
+                Use::Updates(length, written) => {
+                    self.copy_if_shared(pointer, length, Back::Changes(Vec::new(), written))
+                }
                 Use::Fills(length) => {
                     let after = self.room;
                     self.room = after.saturating_add(length);
@@ -123,12 +174,21 @@ impl Stage {
             // SAFETY: the caller's promise, and the copy is as long.
             unsafe { copy.copy_from_nonoverlapping(original, length) };
         }
-        if let Back::Changes(before) = &mut back {
+        if let Back::Changes(before, _) = &mut back {
             // SAFETY: the copy has just been filled.
             privately(|| before.extend_from_slice(unsafe { std::slice::from_raw_parts(copy, length) }));
         }
         privately(|| self.copies.push(PrivateCopy { original, copy, layout, back }));
         copy
+    }
+
+    /// Says that the call has written the first `count` bytes of a buffer that it updates, if `lent` is a copy.
+    pub(super) fn note_written(&mut self, lent: *mut u8, count: usize) {
+        for it in self.copies.iter_mut().filter(|it| it.copy == lent) {
+            if let Back::Changes(_, written) = &mut it.back {
+                *written = Written::First(count);
+            }
+        }
     }
 
     /// Copies back what the call wrote, given what it returned. Keeps `errno`.
@@ -137,14 +197,25 @@ impl Stage {
     /// As for [`Stage::lend`].
     #[inline]
     pub unsafe fn finish(self, result: isize) {
-        for PrivateCopy { original, copy, layout, back } in &self.copies {
+        for PrivateCopy { original, copy, layout, back } in self.copies.iter().rev() {
             // SAFETY: the caller's promise, and the copy was allocated with that layout.
             unsafe {
                 match back {
                     Back::Nothing => {}
-                    Back::Changes(before) => {
-                        let changed = (0..before.len()).filter(|&index| *copy.add(index) != before[index]);
-                        changed.for_each(|index| *original.add(index) = *copy.add(index));
+                    Back::Changes(before, written) => {
+                        let mut next = 0;
+                        for sure in written
+                            .ranges(before.len(), result)
+                            .chain(std::iter::once(before.len()..before.len()))
+                        {
+                            let changed =
+                                (next..sure.start).filter(|&index| *copy.add(index) != before[index]);
+                            changed.for_each(|index| *original.add(index) = *copy.add(index));
+                            original
+                                .add(sure.start)
+                                .copy_from_nonoverlapping(copy.add(sure.start), sure.len());
+                            next = sure.end;
+                        }
                     }
                     Back::Filled { after } => {
                         let length = (result.max(0) as usize).saturating_sub(*after).min(layout.size());

@@ -1,6 +1,6 @@
 //! Runs one instruction for the program, on pages that stay absent.
 //!
-//! A page that is present for one thread's step is so for all, and another could then read bytes that are held back. Here
+//! A page that is present for one thread's step is so for all, and another could then read bytes that are held back, or store unseen. Here
 //! the runtime does the instruction's work instead, so it waits for its own bytes and not for their neighbours.
 //! It also does that of a store over held-back bytes, which must count whatever its value.
 //!
@@ -43,8 +43,17 @@ impl Bus for Borrowed {
     }
 
     fn store(&mut self, address: usize, bytes: &[u8]) {
-        self.stores
-            .extend(probe::by_page(address, bytes.len()).map(|(start, part)| (start, bytes[part].into())));
+        for (start, part) in probe::by_page(address, bytes.len()) {
+            let (at, part) = (Address(start as u64), &bytes[part]);
+            // A string's later elements may be copies of its earlier ones.
+            if let Some(page) = self.pages.get_mut(&at.page()) {
+                page[at.offset()..][..part.len()].copy_from_slice(part);
+            }
+            match self.stores.last_mut().filter(|(last, run)| last + run.len() == start && at.offset() > 0) {
+                Some((_, run)) => run.extend(part),
+                None => self.stores.push((start, part.into())),
+            }
+        }
     }
 }
 
@@ -56,9 +65,10 @@ enum Attempt {
     Refused,
 }
 
-/// Runs the instruction that uses these bytes, or has the thread try it again. False if it is not one that can be run here.
+/// Runs the instruction that uses these bytes, so many `times` if it repeats, or has the thread try it again. False if it is not one that can be run here.
 pub(super) fn run(
     context: &mut ucontext_t,
+    times: u64,
     ranges: &[Range<Address>],
     overwritten: Vec<Range<Address>>,
     waits: bool,
@@ -73,7 +83,7 @@ pub(super) fn run(
         return false;
     }
     let attempt = with_driver(|driver| match driver.between_calls() {
-        Some((worker, memory)) => attempt(context, &pages, overwrites, worker, memory),
+        Some((worker, memory)) => attempt(context, times, &pages, overwrites, worker, memory),
         None => Attempt::Overtaken,
     });
     match attempt {
@@ -95,18 +105,22 @@ pub(super) fn run(
 
 fn attempt(
     context: &mut ucontext_t,
+    times: u64,
     pages: &BTreeSet<Page>,
     overwrites: bool,
     worker: &mut Worker,
     memory: &mut SharedMemory,
 ) -> Attempt {
     let peeked = pages.iter().map(|&page| Some((page, worker.peek(page, memory)?))).collect::<Option<_>>();
-    let Some(peeked) = peeked.filter(|_| pages.iter().any(|&page| worker.has_held_back_bytes(page))) else {
+    let Some(peeked) = peeked
+        .filter(|_| pages.iter().any(|&page| worker.has_held_back_bytes(page) || worker.is_watched(page)))
+    else {
         return Attempt::Overtaken;
     };
     let mut bus = Borrowed { pages: peeked, stores: Vec::new() };
     let Some(mut registers) = Registers::of(context) else { return Attempt::Refused };
-    if emulator::run(&operands::decode(registers.next as usize), &mut registers, &mut bus).is_none() {
+    let instruction = operands::decode(registers.next as usize);
+    if (0..times).any(|_| emulator::run(&instruction, &mut registers, &mut bus).is_none()) {
         return Attempt::Refused;
     }
     let (shared, private): (Vec<_>, _) = bus.stores.into_iter().partition(|&(address, _)| is_shared(address));

@@ -200,6 +200,17 @@ impl Memory for SharedMemory {
         unsafe { self.pages.install(first, pages) }
     }
 
+    fn install_guarded(&mut self, page: Page, bytes: &mut PageBytes) {
+        self.note(&(page..page.next()), true);
+        self.holes.fill(page, bytes);
+        self.guarded.insert(page);
+        unsafe { self.pages.install_read_only(page, bytes) }
+    }
+
+    fn has_bystanders(&self) -> bool {
+        census::may_be_several()
+    }
+
     fn note_stored(&mut self, page: Page) {
         self.tally.iter_mut().for_each(|tally| tally.since_checkpoint.add_run(page..page.next()));
     }
@@ -234,9 +245,14 @@ impl Memory for SharedMemory {
     fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
         let around = if self.covers(&around) { around } else { pages.clone() };
         self.note(&pages, false);
-        self.guarded
-            .extract_if(pages.clone(), |_| true)
-            .for_each(|page| protect_copy(page, MprotectFlags::WRITE));
+        // Another thread's store must not find the page open just before it goes.
+        for page in self.guarded.extract_if(pages.clone(), |_| true) {
+            if census::may_be_several() {
+                self.sealed.get_mut().insert(page);
+            } else {
+                protect_copy(page, MprotectFlags::WRITE);
+            }
+        }
         unsafe {
             self.holes.save(pages.clone());
             if !(self.may_keep && self.pages.keep(pages.clone())) {

@@ -4,9 +4,10 @@
 //! during which all that could be sent from outside are blocked. An action is the whole process's, so the last of a rank's threads
 //! to end its step gives it back.
 
-use super::fatal::warn;
+use super::fatal::{fatal, warn};
 use super::inside::privately;
 use super::mask::{AWAITABLE, set_mask, signal_call};
+use super::repeats::Repeat;
 use super::space::is_shared;
 use super::state::{on_private_stack, runtime, with_driver};
 use super::waiting::{BEFORE_WAITING, WAITS};
@@ -36,20 +37,32 @@ static STEPS: Mutex<(usize, Action)> = Mutex::new((0, [0; 4]));
 thread_local! {
     /// During a step: the signals that had been blocked.
     static BEFORE: Cell<Option<u64>> = const { Cell::new(None) };
+    /// The elements that it is doing, if it is of a string instruction.
+    static REPEAT: Cell<Option<Repeat>> = const { Cell::new(None) };
 }
 
 /// Whether a thread is to trap after its next instruction, for a step or for a debugger.
 pub(super) fn is_stepped(context: &ucontext_t) -> bool {
-    context.uc_mcontext.gregs[REG_EFL as usize] & TRAP_FLAG != 0
+    context.uc_mcontext.gregs[REG_EFL as usize] & TRAP_FLAG != 0 || REPEAT.get().is_some()
 }
 
 /// Has the instruction that has faulted at `address` run once it may, and then trap. Or else it is to fault again, and begin anew.
-pub(super) fn begin(address: Address, context: &mut ucontext_t) {
-    let mut uses = privately(|| operands::of(context, address));
+pub(super) fn begin(address: Address, access: Access, context: &mut ucontext_t) {
+    // Another worker has begun to hold bytes back meanwhile.
+    if REPEAT.get().is_some() {
+        end(context);
+        return set_mask(*mask_of(context));
+    }
+    let mut uses = privately(|| operands::of(context, address, access).unwrap_or_else(|| untold(address)));
     uses.retain(|(range, _)| is_shared(range.start.0 as usize));
-    let ranges = privately(|| Vec::from_iter(uses.iter().map(|(range, _)| range.clone())));
     let is_held_back =
-        with_driver(|driver| ranges.iter().any(|it| driver.worker().has_held_back_bytes(it.start.page())));
+        with_driver(|driver| uses.iter().any(|(it, _)| driver.worker().has_held_back_bytes(it.start.page())));
+    let repeat = (!is_held_back && !is_stepped(context)).then(|| privately(|| Repeat::of(context))).flatten();
+    if let Some(repeat) = repeat {
+        privately(|| uses = repeat.uses(context));
+        uses.retain(|(range, _)| is_shared(range.start.0 as usize));
+    }
+    let ranges = privately(|| Vec::from_iter(uses.iter().map(|(range, _)| range.clone())));
     // Beside other threads a step waits for all such bytes of its pages. News of those can come at any moment, even during one.
     let is_last_resort = census::may_be_several() && WAITS.get();
     if is_held_back && is_last_resort && BEFORE.get().is_some() {
@@ -59,17 +72,23 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     }
     if is_held_back && BEFORE.get().is_none() {
         BEFORE_WAITING.get().inspect(|prepare| prepare(&|| would_wait(&ranges)));
-        if without_stepping(address, &ranges, context) {
+        if without_stepping(&uses, &ranges, context) {
             return;
         }
     }
     name_if_crawling();
+    // Another thread's store to a page that is present would not be seen.
+    if !is_held_back && census::may_be_several() && !is_stepped(context) {
+        let times = repeat.map_or(1, |it| it.count());
+        if borrowing::run(context, times, &ranges, Vec::new(), WAITS.get()) {
+            return;
+        }
+    }
     let stack = Address(context.uc_mcontext.gregs[libc::REG_RSP as usize] as u64);
     with_driver(|it| it.between_calls().map(|(worker, memory)| worker.note_stack_pointer(stack, memory)));
     // The rank's other threads can use all of a page while it is present, so none of it may be held back then.
     if census::may_be_several() {
-        let pages = ranges.iter().map(|range| range.start.page());
-        uses.extend(pages.map(|page| (page.start()..page.next().start(), Access::Read)));
+        uses.extend(ranges.iter().map(|range| operands::whole_page(range.start)));
     }
     if is_last_resort && !is_held_back {
         if calls::make_from(None, Call::TryWatch(uses), None).is_err() {
@@ -85,7 +104,23 @@ pub(super) fn begin(address: Address, context: &mut ucontext_t) {
     set_mask(AWAITABLE);
     borrow_signal();
     BEFORE.set(Some(std::mem::replace(mask_of(context), AWAITABLE)));
-    context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG;
+    REPEAT.set(repeat);
+    match repeat {
+        Some(repeat) => repeat.begin(context),
+        None => context.uc_mcontext.gregs[REG_EFL as usize] |= TRAP_FLAG,
+    }
+}
+
+/// What a store counts as whose bytes cannot be told. Comparing finds those, unless they may be an outer section's.
+fn untold(address: Address) -> Vec<(Range<Address>, Access)> {
+    let page = operands::whole_page(address);
+    if with_driver(|driver| driver.worker().has_outer_bytes(&page.0)) {
+        fatal(format_args!(
+            "stored under an inner lock, by an instruction whose bytes lockclock cannot tell, to a page that it had written \
+             under an outer one; store to a local variable, and copy that"
+        ));
+    }
+    vec![page]
 }
 
 /// Whether another worker holds some of these bytes back, and this thread is to wait for those.
@@ -118,13 +153,17 @@ fn name_if_crawling() {
 }
 
 /// Does the work of an instruction beside held-back bytes, where a step would wait needlessly or show them. Says whether it has.
-fn without_stepping(address: Address, ranges: &[Range<Address>], context: &mut ucontext_t) -> bool {
+fn without_stepping(
+    uses: &[(Range<Address>, Access)],
+    ranges: &[Range<Address>],
+    context: &mut ucontext_t,
+) -> bool {
     let waits = WAITS.get();
     let would_wait = || would_wait(ranges);
     if lookahead::may_load_too_much(context) && would_wait() && lookahead::finish_function(context) {
         return true;
     } else if runtime().welcome.job.mode != Mode::Threads {
-        return census::may_be_several() && borrowing::run(context, ranges, Vec::new(), waits);
+        return census::may_be_several() && borrowing::run(context, 1, ranges, Vec::new(), waits);
     }
     // A page with holes is neither sifted nor lent as it is. Nor is one of the worker's own stack, which may still be private.
     let has_own_bytes = with_driver(|driver| {
@@ -134,15 +173,16 @@ fn without_stepping(address: Address, ranges: &[Range<Address>], context: &mut u
                 || memory.holes.pages().any(|page| it.start.page() == page)
         })
     });
-    let mut stored = privately(|| operands::only_stored(context, address));
-    stored.retain(|range| ranges.contains(range));
-    !has_own_bytes && !stored.is_empty() && would_wait() && borrowing::run(context, ranges, stored, waits)
+    let stores = uses.iter().filter(|(_, access)| *access == Access::Write && operands::only_stores(context));
+    let stored = privately(|| Vec::from_iter(stores.map(|(range, _)| range.clone())));
+    !has_own_bytes && !stored.is_empty() && would_wait() && borrowing::run(context, 1, ranges, stored, waits)
 }
 
 /// Ends the step, if this thread is making one.
 pub(super) fn end(context: &mut ucontext_t) {
     let Some(mask) = BEFORE.take() else { return };
     context.uc_mcontext.gregs[REG_EFL as usize] &= !TRAP_FLAG;
+    REPEAT.take().inspect(|repeat| repeat.end(context));
     *mask_of(context) = mask;
     return_signal();
     calls::make_from(None, Call::Watched, None).expect("it is never refused");

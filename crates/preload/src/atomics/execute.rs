@@ -71,11 +71,23 @@ impl Registers<'_> {
     /// # Safety
     /// `word` must be the address of the [`Self::word_of`] the instruction, or of a stand-in for that.
     pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> bool {
-        // SAFETY: the caller's promise.
-        unsafe { self.operate(instruction, word) };
         let compares =
             matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b);
-        !compares || self.0[REG_EFL as usize] as u64 & ZERO_FLAG != 0
+        let (before, has_failed) = (*self.0, |it: &Self| it.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0);
+        // SAFETY: the caller's promise, and the stand-in is as wide and as aligned as any word.
+        unsafe {
+            // The processor would store the old value again. An inner section's unlock would then save what an outer one had written.
+            if compares && lockclock::runtime::is_shared(word) {
+                let mut stand_in = Word::new(word, instruction.memory_size().size()).load();
+                self.operate(instruction, (&raw mut stand_in).expose_provenance());
+                if has_failed(self) {
+                    return false;
+                }
+                *self.0 = before;
+            }
+            self.operate(instruction, word);
+        }
+        !compares || !has_failed(self)
     }
 
     unsafe fn operate(&mut self, instruction: &Instruction, word: usize) {

@@ -6,12 +6,14 @@
 //!
 //! A compare-and-swap that finds another value is just such a load. An update that would leave the word as it is publishes, and then
 //! counts as made at a load that still finds the value. Whoever changes the word next is shown that publication, and so is whoever sees the
-//! change. Neither takes the lock or interrupts anybody, so those who wait for a spin lock do not hold its owner up.
+//! change. Neither takes the lock or interrupts anybody, so those who wait for a spin lock do not hold its owner up. But a value that an outer
+//! section may yet discard is stored again, so that the inner one's unlock saves it.
 
 use super::foresight::Caller;
 use super::word::Word;
 use super::{kept, off_shared_stack, posted, ranks, spinning, threads};
 use crate::base::context::ACTIVE;
+use crate::base::cuts;
 use crate::services::{mappings, settings};
 use crate::synchronisation;
 use libc::c_int;
@@ -142,14 +144,15 @@ fn update_contested(word: Word, order: Order, site: usize, change: &dyn Fn(u128)
     old
 }
 
-/// Makes an update that leaves the word as it is, and gives that value. `None` if this one does not.
+/// Makes an update that leaves the word as it is, and gives that value. `None` if this one does not, or if only an outer section
+/// has stored that value.
 fn without_change(word: Word, change: &dyn Fn(u128) -> Option<u128>, publish: fn()) -> Option<u128> {
     let old = load(word);
     match change(old) {
         None => Some(old),
         Some(new) if new == old => {
             publish();
-            (load(word) == old).then_some(old)
+            (load(word) == old && !cuts::are_outer_bytes(word.range())).then_some(old)
         }
         Some(_) => None,
     }

@@ -44,7 +44,7 @@ const MOST_MEGABYTES_FOR_NEWS: usize = 256;
 const STATES_KEPT: usize = 32;
 /// A thread has stopped spinning when so many ticks in a row have found it in a new state.
 const FRESH_STATES: u32 = 8;
-/// It is polling once it has been found in an old state so often. A tick whose work outlasts the period is followed by one in the same state.
+/// It is polling once it has been found in an old state so often.
 const REPEATS_OF_A_POLL: u32 = 32;
 /// How long a thread may spin before it is named.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -212,6 +212,10 @@ fn tick(info: &siginfo_t, context: &mut ucontext_t) {
     if info.si_code != libc::SI_TIMER {
         return runtime::interrupts::handle();
     }
+    ticks::unless_overrun(|| look_at_thread(context));
+}
+
+fn look_at_thread(context: &mut ucontext_t) {
     let site = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     if in_program() {
         if runtime::may_be_in_handler() && sites::is_programs_code(site) {

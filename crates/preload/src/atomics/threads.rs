@@ -55,10 +55,11 @@ fn under_lock(word: Word, site: u64, is_in_run: bool, execute: &mut dyn FnMut() 
         cuts::lock_when_free(&[word.range()], lock, insist);
     }
 
-    let before = word.load();
+    // This lock's unlock must not save a value that the sections around it may yet discard.
+    let (before, is_unsaved) = (word.load(), cuts::are_outer_bytes(word.range()));
     let effect = match execute() {
         false => Effect::Failed,
-        true if word.load() == before => Effect::Unchanged,
+        true if word.load() == before && !is_unsaved => Effect::Unchanged,
         true => Effect::Changed,
     };
     if effect == Effect::Changed && cuts::leave_word_to_section(lock) {

@@ -4,6 +4,8 @@ use crate::base::context::Flag;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_sys::channel::INTERRUPT_SIGNAL;
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The timer counts the thread's processor time, so it never ends a sleep.
@@ -12,9 +14,23 @@ const TICK_NANOSECONDS: i64 = 4_000_000;
 const LONGEST_REST: Duration = Duration::from_secs(64);
 
 static ARE_RUNNING: Flag = Flag::new();
+/// The thread's processor time as the last tick's work ended.
+static LAST_ENDED: AtomicU64 = AtomicU64::new(0);
 
 pub(super) fn are_running() -> bool {
     ARE_RUNNING.get()
+}
+
+/// Does a tick's `work`, unless the thread has hardly run since the last one's ended. The timer also counts the time of that work, so this
+/// tick may find the program just where the last did, and take it for one that spins.
+pub(super) fn unless_overrun(work: impl FnOnce()) {
+    let read = || runtime::privately(|| clock_gettime(ClockId::ThreadCPUTime));
+    let now = || Duration::try_from(read()).unwrap_or_default().as_nanos() as u64;
+    // The clock of a process that has been revived begins anew.
+    if now().abs_diff(LAST_ENDED.load(Relaxed)) >= TICK_NANOSECONDS as u64 / 4 {
+        work();
+        LAST_ENDED.store(now(), Relaxed);
+    }
 }
 
 /// About how many the thread's next publication must look at.

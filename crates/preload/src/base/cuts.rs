@@ -9,7 +9,7 @@ use super::context::{ACTIVE, ProcessWide, me};
 use super::layout::COMMONS;
 use super::stack;
 use lockclock::runtime;
-use lockclock_memory::PAGE_SIZE;
+use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use std::ops::Range;
@@ -37,6 +37,12 @@ fn any_section_around(inner: Option<LockId>) -> Option<LockId> {
 /// Whether the caller is in any.
 pub fn is_in_section() -> bool {
     section_around(None).is_some()
+}
+
+/// Whether a store to these bytes counts even if it changes nothing. Their value is an outer section's, and the worker's death would discard it.
+pub fn are_outer_bytes(bytes: Range<usize>) -> bool {
+    let range = Address(bytes.start as u64)..Address(bytes.end as u64);
+    runtime::welcome().job.outlives(me()) && runtime::inspect(move |worker| worker.has_outer_bytes(&range))
 }
 
 fn call(call: Call) {

@@ -5,6 +5,9 @@ use super::system_call::{SystemCall, borrow};
 use Argument::{Descriptor, Messages, Number, Pointer, Unknown};
 use libc::{c_int, *};
 use lockclock::interpose::Use::{self, Fills, Gathers, Reads, Scatters, Updates};
+use lockclock::interpose::Written::{
+    self, Counted, Events, First, IfAny, IfCutShort, Measured, Nothing, Whole,
+};
 use std::ffi::CStr;
 use std::os::fd::BorrowedFd;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
@@ -49,14 +52,21 @@ const MAX_TRANSFER: usize = 0x7FFF_F000;
 const TEXT: Argument = Pointer(Use::Text);
 /// The kernel's `termios`, signal set and signal action are smaller than libc's.
 const TERMIOS_BYTES: usize = 36;
+/// `waitid` writes a `siginfo_t` as far as its status.
+const CHILD_INFO_BYTES: usize = 28;
 const SIGNALS: Argument = reads::<u64>();
 
 const fn reads<T>() -> Argument {
     Pointer(Reads(size_of::<T>()))
 }
 
+/// A structure that a call writes whole, unless it fails.
 const fn updates<T>() -> Argument {
-    Pointer(Updates(size_of::<T>()))
+    may_update::<T>(Whole)
+}
+
+const fn may_update<T>(written: Written) -> Argument {
+    Pointer(Updates(size_of::<T>(), written))
 }
 
 /// An `int` argument leaves the upper half of its register undefined, and a negative one only fails.
@@ -92,7 +102,7 @@ impl SystemCall {
             match self.signature()[index] {
                 _ if start == 0 => (0, &[][..]),
                 Pointer(Use::Text) => (CStr::from_ptr(start as _).count_bytes() + 1, &[][..]),
-                Pointer(Reads(length) | Fills(length) | Updates(length)) => (length, &[][..]),
+                Pointer(Reads(length) | Fills(length) | Updates(length, _)) => (length, &[][..]),
                 Pointer(Gathers(count) | Scatters(count)) if count <= UIO_MAXIOV as usize => {
                     (0, from_raw_parts(start as *const iovec, count))
                 }
@@ -194,18 +204,20 @@ impl SystemCall {
             }
             SYS_mmap if d as c_int & MAP_ANONYMOUS == 0 => of([Number, Number, Number, Number, Descriptor]),
             SYS_fcntl => match b as c_int {
-                F_GETLK | F_SETLK | F_SETLKW | F_OFD_GETLK | F_OFD_SETLK | F_OFD_SETLKW => {
-                    of([Descriptor, Number, updates::<flock>()])
+                F_GETLK | F_OFD_GETLK => of([Descriptor, Number, updates::<flock>()]),
+                F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW => {
+                    of([Descriptor, Number, may_update::<flock>(Nothing)])
                 }
                 F_DUPFD | F_DUPFD_CLOEXEC | F_GETFD | F_SETFD | F_GETFL | F_SETFL => of([Descriptor]),
                 _ => of([Descriptor, Number, Unknown]),
             },
             SYS_ioctl => match b as c_uint as Ioctl {
-                TCGETS | TCSETS | TCSETSW | TCSETSF => {
-                    of([Descriptor, Number, Pointer(Updates(TERMIOS_BYTES))])
-                }
-                TIOCGWINSZ | TIOCSWINSZ => of([Descriptor, Number, updates::<winsize>()]),
-                FIONREAD | FIONBIO | TIOCGPGRP => of([Descriptor, Number, updates::<c_int>()]),
+                TCGETS => of([Descriptor, Number, Pointer(Updates(TERMIOS_BYTES, Whole))]),
+                TCSETS | TCSETSW | TCSETSF => of([Descriptor, Number, Pointer(Reads(TERMIOS_BYTES))]),
+                TIOCGWINSZ => of([Descriptor, Number, updates::<winsize>()]),
+                TIOCSWINSZ => of([Descriptor, Number, reads::<winsize>()]),
+                FIONBIO => of([Descriptor, Number, reads::<c_int>()]),
+                FIONREAD | TIOCGPGRP => of([Descriptor, Number, updates::<c_int>()]),
                 _ => of([Descriptor, Number, Unknown]),
             },
             SYS_vmsplice
@@ -254,8 +266,8 @@ impl SystemCall {
         let length = updates::<socklen_t>();
         let as_long_as = |length: usize| {
             // SAFETY: the call's pointers are null or good.
-            let length = unsafe { (length as *const socklen_t).as_ref() };
-            Pointer(Updates(length.map_or(0, |&length| count(length as usize))))
+            let room = unsafe { (length as *const socklen_t).as_ref() };
+            Pointer(Updates(room.map_or(0, |&room| count(room as usize)), Measured(length as _)))
         };
         let messages = |count, receives| Messages { count, receives };
         match self.number {
@@ -282,9 +294,10 @@ impl SystemCall {
     fn waiting(self) -> Option<Signature> {
         let [a, b, c, ..] = self.arguments;
         let (time, time_left) = (reads::<timespec>(), updates::<timespec>());
-        let polled = Pointer(Updates(count(b) * size_of::<pollfd>()));
-        let events = Pointer(Updates(count(c) * size_of::<epoll_event>()));
-        let set = Pointer(Updates(count(a).div_ceil(u64::BITS as usize) * size_of::<u64>()));
+        let polled = Pointer(Updates(count(b) * size_of::<pollfd>(), Events));
+        let events =
+            Pointer(Updates(count(c) * size_of::<epoll_event>(), Counted(size_of::<epoll_event>(), 0)));
+        let set = Pointer(Updates(count(a).div_ceil(u64::BITS as usize) * size_of::<u64>(), Whole));
         let operations = Pointer(Reads(count(c) * size_of::<sembuf>()));
         let message_bytes = c.saturating_add(size_of::<c_long>());
         match self.number {
@@ -298,10 +311,19 @@ impl SystemCall {
             SYS_epoll_wait => of([Descriptor, events]),
             SYS_epoll_pwait => of([Descriptor, events, Number, Number, SIGNALS]),
             SYS_epoll_pwait2 => of([Descriptor, events, Number, time, SIGNALS]),
-            SYS_nanosleep => of([time, time_left]),
-            SYS_clock_nanosleep => of([Number, Number, time, time_left]),
-            SYS_wait4 => of([Number, updates::<c_int>(), Number, updates::<rusage>()]),
-            SYS_waitid => of([Number, Number, updates::<siginfo_t>(), Number, updates::<rusage>()]),
+            SYS_nanosleep => of([time, may_update::<timespec>(IfCutShort)]),
+            SYS_clock_nanosleep => {
+                let written = if b as c_int & TIMER_ABSTIME == 0 { IfCutShort } else { Nothing };
+                of([Number, Number, time, may_update::<timespec>(written)])
+            }
+            SYS_wait4 => of([Number, may_update::<c_int>(IfAny), Number, may_update::<rusage>(IfAny)]),
+            SYS_waitid => of([
+                Number,
+                Number,
+                may_update::<siginfo_t>(First(CHILD_INFO_BYTES)),
+                Number,
+                updates::<rusage>(),
+            ]),
             SYS_rt_sigsuspend => of([SIGNALS]),
             SYS_rt_sigtimedwait => of([SIGNALS, updates::<siginfo_t>(), time]),
             SYS_futex if is_futex_wait(b) => of([Number, Number, Number, time]),
@@ -309,7 +331,7 @@ impl SystemCall {
             SYS_semop => of([Number, operations]),
             SYS_semtimedop => of([Number, operations, Number, time]),
             SYS_msgsnd => of([Number, Pointer(Reads(message_bytes))]),
-            SYS_msgrcv => of([Number, Pointer(Updates(message_bytes))]),
+            SYS_msgrcv => of([Number, Pointer(Updates(message_bytes, Counted(1, size_of::<c_long>())))]),
             _ => None,
         }
     }
@@ -342,7 +364,9 @@ impl SystemCall {
             | SYS_tkill
             | SYS_sync => of([]),
             SYS_getrandom => of([Pointer(Fills(b))]),
-            SYS_getgroups => of([Number, Pointer(Updates(count(a) * size_of::<gid_t>()))]),
+            SYS_getgroups => {
+                of([Number, Pointer(Updates(count(a) * size_of::<gid_t>(), Counted(size_of::<gid_t>(), 0)))])
+            }
             SYS_uname => of([updates::<utsname>()]),
             SYS_sysinfo => of([updates::<sysinfo>()]),
             SYS_times => of([updates::<tms>()]),
@@ -386,7 +410,7 @@ mod tests {
             signature(SYS_pread64, [3, 8, 100, 0, 0, 0]),
             [Descriptor, Pointer(Fills(100)), Number, ..]
         ));
-        assert!(matches!(signature(SYS_select, [65, 8, 0, 0, 0, 0])[1], Pointer(Updates(16))));
+        assert!(matches!(signature(SYS_select, [65, 8, 0, 0, 0, 0])[1], Pointer(Updates(16, _))));
     }
 
     #[test]

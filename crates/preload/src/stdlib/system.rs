@@ -20,11 +20,11 @@ staged! {
     fn [__recv_chk](fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize, flags: c_int) -> isize;
     fn [__recvfrom_chk](
         fd: c_int, buffer: *mut c_void => Fills(count), count: usize, room: usize, flags: c_int,
-        from: *mut c_void => Updates(length.as_ref().map_or(0, |&length| length as usize)),
-        length: *mut libc::socklen_t => Updates(size_of::<libc::socklen_t>()),
+        from: *mut c_void => Updates(length.as_ref().map_or(0, |&length| length as usize), Measured(length)),
+        length: *mut libc::socklen_t => Updates(size_of::<libc::socklen_t>(), Whole),
     ) -> isize;
     fn [getrandom](buffer: *mut c_void => Fills(count), count: usize, flags: c_uint) -> isize;
-    fn [getentropy](buffer: *mut c_void => Updates(count), count: usize) -> c_int;
+    fn [getentropy](buffer: *mut c_void => Updates(count, Whole), count: usize) -> c_int;
 }
 
 interposers! {
@@ -44,19 +44,20 @@ staged! {
     fn [truncate, truncate64](path: Path => Text, length: off_t) -> c_int;
     fn [readlink](path: Path => Text, target: *mut c_char => Fills(count), count: usize) -> isize;
     fn [opendir](path: Path => Text) -> *mut libc::DIR;
-    fn [mkstemp, mkstemp64](template: *mut c_char => Updates(libc::strlen(template) + 1)) -> c_int;
+    fn [mkstemp, mkstemp64](template: *mut c_char => Updates(libc::strlen(template) + 1, Last(size_of_val(b"XXXXXX\0")))) -> c_int;
 
-    fn [stat, stat64, lstat, lstat64](path: Path => Text, found: *mut c_void => Updates(STAT)) -> c_int;
-    fn [fstat, fstat64](fd: c_int, found: *mut c_void => Updates(STAT)) -> c_int;
-    fn [fstatat, fstatat64](folder: c_int, path: Path => Text, found: *mut c_void => Updates(STAT), flags: c_int) -> c_int;
+    fn [stat, stat64, lstat, lstat64](path: Path => Text, found: *mut c_void => Updates(STAT, Whole)) -> c_int;
+    fn [fstat, fstat64](fd: c_int, found: *mut c_void => Updates(STAT, Whole)) -> c_int;
+    fn [fstatat, fstatat64](folder: c_int, path: Path => Text, found: *mut c_void => Updates(STAT, Whole), flags: c_int) -> c_int;
 }
 
 staged! {
-    fn [nanosleep](span: *const timespec => Reads(TIME), left: *mut timespec => Updates(TIME)) -> c_int;
+    fn [nanosleep](span: *const timespec => Reads(TIME), left: *mut timespec => Updates(TIME, IfCutShort)) -> c_int;
     fn [clock_nanosleep](
-        clock: clockid_t, flags: c_int, span: *const timespec => Reads(TIME), left: *mut timespec => Updates(TIME),
+        clock: clockid_t, flags: c_int, span: *const timespec => Reads(TIME),
+        left: *mut timespec => Updates(TIME, if flags & libc::TIMER_ABSTIME == 0 { IfCutShort } else { Nothing }),
     ) -> c_int;
-    fn [getrusage](who: c_int, usage: *mut c_void => Updates(size_of::<libc::rusage>())) -> c_int;
-    fn [uname](names: *mut c_void => Updates(size_of::<libc::utsname>())) -> c_int;
-    fn [pipe](fds: *mut c_int => Updates(size_of::<[c_int; 2]>())) -> c_int;
+    fn [getrusage](who: c_int, usage: *mut c_void => Updates(size_of::<libc::rusage>(), Whole)) -> c_int;
+    fn [uname](names: *mut c_void => Updates(size_of::<libc::utsname>(), Whole)) -> c_int;
+    fn [pipe](fds: *mut c_int => Updates(size_of::<[c_int; 2]>(), Whole)) -> c_int;
 }

@@ -19,7 +19,7 @@ pub struct Forwarded {
     rpc: Rpc,
     /// Where the caller has each buffer.
     places: Vec<Vec<&'static mut [u8]>>,
-    /// Of a shared buffer that the call updates, only what changes is stored, since another thread may have changed the rest.
+    /// Of a shared buffer that the call updates, only what it writes is stored, since another thread may have changed the rest.
     stage: Stage,
 }
 
@@ -70,7 +70,7 @@ impl Forwarded {
             };
             let way = match usage {
                 Use::Text | Use::Reads(_) | Use::Gathers(_) => Way::There,
-                Use::Updates(_) => Way::Both,
+                Use::Updates(..) => Way::Both,
                 Use::Fills(_) | Use::Scatters(_) => Way::Back,
             };
             let mut lent = call;
@@ -105,7 +105,7 @@ impl Forwarded {
             place[..now.len()].copy_from_slice(now);
         }
         // SAFETY: the call's pointers are still good.
-        unsafe { stage.finish(0) };
+        unsafe { stage.finish(result.and_then(Result::ok).map_or(-1, |value| value as isize)) };
         Some(result?.map_err(Errno::from_raw_os_error))
     }
 }

@@ -20,7 +20,7 @@ use std::arch::asm;
 pub fn may_be_shared(call: SystemCall) -> bool {
     call.described().any(|(argument, value)| match argument {
         Argument::Number | Argument::Descriptor => false,
-        Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
+        Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length, _)) => {
             runtime::is_beyond_kernel(value, length)
         }
         Argument::Pointer(Use::Text) | Argument::Unknown => runtime::is_beyond_kernel(value, 1),

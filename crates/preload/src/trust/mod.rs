@@ -211,7 +211,7 @@ pub fn before_system_call(call: SystemCall) {
         }
         libc::SYS_mprotect | libc::SYS_pkey_mprotect | libc::SYS_madvise => gates::unseal(mapping),
         _ => call.described().for_each(|(argument, value)| match argument {
-            Argument::Pointer(Use::Fills(length) | Use::Updates(length)) => {
+            Argument::Pointer(Use::Fills(length) | Use::Updates(length, _)) => {
                 gates::unseal(bytes(value, length))
             }
             Argument::Pointer(Use::Scatters(_)) | Argument::Messages { receives: true, .. } => {

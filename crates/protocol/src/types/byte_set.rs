@@ -17,9 +17,7 @@ impl ByteSet {
     pub fn of(diff: &PageDiff) -> Self {
         let mut set = Self::default();
         let words = set.0.as_flattened_mut();
-        for at in diff.runs().flat_map(|(start, run)| start..start + run.len()) {
-            words[at / WORD_BITS] |= 1 << (at % WORD_BITS);
-        }
+        words.copy_from_slice(&diff.bits());
         set
     }
 

@@ -368,6 +368,17 @@ pub trait Memory {
     /// Makes consecutive absent pages copies. Where the worker has bytes of its own, they replace those in `pages`.
     fn install(&mut self, first: Page, pages: &mut [PageBytes]);
 
+    /// The same for one copy that is [guarded](Self::guard) from the start.
+    fn install_guarded(&mut self, page: Page, bytes: &mut PageBytes) {
+        self.install(page, std::slice::from_mut(bytes));
+        self.guard(page, true);
+    }
+
+    /// Whether other threads than the one that makes a call may use the pages that are present.
+    fn has_bystanders(&self) -> bool {
+        false
+    }
+
     /// Has a store to a copy fault, or no longer. A new copy is not guarded.
     fn guard(&mut self, page: Page, is_guarded: bool);
 

@@ -8,7 +8,7 @@
 use crate::Limits;
 use crate::types::call::Memory;
 use lockclock_memory::{BLOCK_PAGES, Block, Page, PageBytes, PageDiff, PageSet, Stamp};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 /// The most unlocks and publications that a copy outlasts without a change. It earns one with each change.
@@ -46,6 +46,8 @@ pub(super) struct Idle {
 #[derive(Default)]
 pub(super) struct Copies {
     copies: BTreeMap<Page, Copy>,
+    /// Those that were made from bypasses. They are few.
+    bypasses: BTreeSet<Page>,
     /// Faults outside sections since the last acquire, unless a publication has come since.
     faults: Option<usize>,
     /// The same between the last two acquires.
@@ -88,6 +90,14 @@ impl Copies {
         let run =
             below.take_while(|&((other, copy), distance)| other.0 + distance == page.0 && copy.changes == 0);
         (2 * run.count() as u32).max(1)
+    }
+
+    pub fn note_bypass(&mut self, page: Page) {
+        self.bypasses.insert(page);
+    }
+
+    pub fn bypasses(&self) -> impl Iterator<Item = Page> {
+        self.bypasses.iter().copied()
     }
 
     /// A section begins.
@@ -211,6 +221,7 @@ impl Copies {
     /// Drops a copy that has just been compared. Its memory is the caller's to discard.
     pub fn remove(&mut self, page: Page) {
         let copy = self.copies.remove(&page).expect("the page is a copy");
+        self.bypasses.remove(&page);
         if copy.changes == 1 {
             self.disappointments.truncate(MOST_DISAPPOINTMENTS - 1);
             self.disappointments.push_front(page);

@@ -13,6 +13,7 @@
 
 use super::Worker;
 use super::plan::{Ending, Step};
+use super::refresh::Outdated;
 use super::writes::Section;
 use crate::LockId;
 use crate::types::byte_set::{ByteSet, HeldBytes};
@@ -96,6 +97,7 @@ impl Worker {
         if step.shows_writes() && !matches!(done.outcome, Err(Refusal::Busy | Refusal::TimedOut)) {
             for (page, diff) in std::mem::take(&mut self.held_back.published) {
                 self.generation += u64::from(self.writes.uncover(page, &diff));
+                self.outdated = Outdated::Any;
             }
         }
     }

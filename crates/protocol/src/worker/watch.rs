@@ -9,7 +9,8 @@
 //! - This worker is in an inner section, and has unsaved bytes there from before it took that lock. The inner unlock must
 //!   save all that the inner section stores and no more. Comparing cannot tell a store that leaves some of a counter's
 //!   bytes as they were from one to the counter's neighbour. Once that has gone on for long, the page is a copy that is guarded
-//!   against stores, and loads cost nothing.
+//!   against stores, and loads cost nothing. So it is from the start in a rank with several threads. There the runtime makes each store
+//!   itself, since all could store to a page that is present for one.
 //!
 //! A store over held-back bytes need not wait either. They may be what returned calls have left in a buffer that is now lent. It is
 //! stamped later than they are, whatever its value, so they lose at their release, and their worker [sifts](super::renewal) them out.
@@ -18,6 +19,7 @@
 
 use super::Worker;
 use super::plan::Step;
+use crate::types::byte_set::ByteSet;
 use crate::types::call::{Access, Memory, Refusal};
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, Block, Page, PageBytes, PageDiff, PageSet, Stamp};
@@ -34,15 +36,24 @@ pub(super) struct Watch {
     overwritten: BTreeMap<Address, Stamp>,
 }
 
+impl Watch {
+    /// The pages of a block that are watched for others' sake.
+    pub fn held_back_in(&self, block: Block) -> PageSet {
+        let pages = self.held_back.range(block.start()..block.next().start());
+        pages.copied().filter(|page| !self.passing.contains(page)).collect()
+    }
+}
+
 impl Worker {
-    pub(super) fn is_watched(&self, page: Page) -> bool {
+    /// Whether the program's use of a page must be told to it, and has not been.
+    pub fn is_watched(&self, page: Page) -> bool {
         (self.watch.held_back.contains(&page) || self.writes.wants_stores_to(page))
             && !self.watch.passing.contains(&page)
     }
 
     /// Whether only the stores to a watched page matter.
-    pub(super) fn may_load_freely(&self, page: Page) -> bool {
-        self.writes.is_long() && !self.has_held_back_bytes(page)
+    pub(super) fn may_load_freely(&self, page: Page, memory: &impl Memory) -> bool {
+        (self.writes.is_long() || memory.has_bystanders()) && !self.has_held_back_bytes(page)
     }
 
     /// How many instructions of its innermost section have been watched for the outer ones' sake.
@@ -55,6 +66,18 @@ impl Worker {
         if memory.stack().contains(&pointer.page()) {
             self.writes.note_stack_pointer(pointer);
         }
+    }
+
+    /// Whether any of these bytes had, at its last lock call or publication, an unsaved value that its innermost section's unlock would not save.
+    /// A store to those counts even if it changes nothing, since that value may yet be discarded.
+    pub fn has_outer_bytes(&self, range: &Range<Address>) -> bool {
+        let last = Address(range.end.0 - 1);
+        let meets = |page: Page| {
+            let offsets = range.start.max(page.start()).offset()
+                ..last.min(Address(page.next().start().0 - 1)).offset() + 1;
+            self.writes.outside_innermost(page).is_some_and(|outer| ByteSet::of(&outer).meets(offsets))
+        };
+        self.is_outlived && (range.start.page().0..=last.page().0).map(Page).any(meets)
     }
 
     /// Whether another worker may hold bytes of this page back.
@@ -70,11 +93,6 @@ impl Worker {
     /// The same for one page.
     pub(super) fn has_overwritten_in(&self, page: Page) -> bool {
         self.watch.overwritten.range(page.start()..page.next().start()).next().is_some()
-    }
-
-    /// The pages that are watched for others' sake.
-    pub(super) fn held_back_pages(&self) -> impl Iterator<Item = Page> {
-        self.watch.held_back.iter().copied().filter(|page| !self.watch.passing.contains(page))
     }
 
     /// Those of these pages that are watched.
@@ -168,6 +186,9 @@ impl Worker {
             "in a call, the bytes could be bound to other locks than those now held"
         );
         self.hide(address.page(), memory);
+        if self.writes.wants_stores_to(address.page()) {
+            self.note_uses(&[(address..Address(address.0 + bytes.len() as u64), Access::Write)], memory);
+        }
         self.time = self.time.next(self.id.0);
         self.writes.bind(address.page(), PageDiff::written(address.offset(), bytes, self.time));
         if overwrites && self.has_held_back_bytes(address.page()) {
@@ -177,22 +198,29 @@ impl Worker {
 
     /// Lets an instruction use its pages.
     pub(super) fn pass(&mut self, uses: &[(Range<Address>, Access)], memory: &mut impl Memory) {
-        self.time = self.time.next(self.id.0);
+        self.note_uses(uses, memory);
         for (range, _) in uses.iter().filter(|(_, access)| *access == Access::Write) {
-            self.writes.note_store(range, self.time, memory.stack().contains(&range.start.page()));
             if self.copies.has(range.start.page()) {
                 memory.guard(range.start.page(), false);
             }
         }
         self.watch.passing = uses.iter().map(|(range, _)| range.start.page()).collect();
+    }
+
+    fn note_uses(&mut self, uses: &[(Range<Address>, Access)], memory: &impl Memory) {
+        self.time = self.time.next(self.id.0);
+        for (range, _) in uses.iter().filter(|(_, access)| *access == Access::Write) {
+            self.writes.note_store(range, self.time, memory.stack().contains(&range.start.page()));
+        }
         self.writes.count_watched(memory.stack(), self.time);
     }
 
     pub(super) fn end_pass(&mut self, memory: &mut impl Memory) {
         let mut passed = std::mem::take(&mut self.watch.passing);
-        let may_stay =
-            |page: &mut Page| self.is_watched(*page) && self.may_load_freely(*page) && self.copies.has(*page);
-        passed.extract_if(.., may_stay).for_each(|page| memory.guard(page, true));
+        let may_stay = |page: &mut Page| {
+            self.is_watched(*page) && self.may_load_freely(*page, memory) && self.copies.has(*page)
+        };
+        Vec::from_iter(passed.extract_if(.., may_stay)).into_iter().for_each(|page| memory.guard(page, true));
         self.hide_watched(passed, memory);
     }
 

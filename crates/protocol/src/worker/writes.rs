@@ -141,7 +141,7 @@ impl Writes {
     /// The bytes around this one whose stores need not be. There are none if its own must.
     pub fn unwatched_around(&self, at: Address) -> Range<usize> {
         let (page, offset) = (at.page(), at.offset());
-        let outer = self.wants_stores_to(page).then(|| self.outside(self.sections.last(), page)).flatten();
+        let outer = self.wants_stores_to(page).then(|| self.outside_innermost(page)).flatten();
         planted::bug!(WindowShowsOuterBytes => let outer = None::<PageDiff>);
         outer.iter().flat_map(PageDiff::runs).fold(0..PAGE_SIZE, |around, (start, run)| {
             match start + run.len() {
@@ -211,6 +211,10 @@ impl Writes {
         (!diff.is_empty()).then_some(diff)
     }
 
+    pub fn outside_innermost(&self, page: Page) -> Option<PageDiff> {
+        self.outside(self.sections.last(), page)
+    }
+
     /// The unreleased bytes that the unlock of `lock` would leave.
     pub fn unreleased_outside(&self, lock: Option<LockId>) -> impl Iterator<Item = (Page, PageDiff)> {
         let section = self.sections.iter().find(|section| Some(section.lock) == lock);
@@ -238,10 +242,12 @@ impl Writes {
     /// Forgets the bytes of these pages that have yet to leave the worker.
     pub fn forget(&mut self, pages: &Range<Page>) {
         for layer in [&mut self.unlocked, &mut self.unreleased] {
-            let dead = Vec::from_iter(layer.pages().filter(|page| pages.contains(page)));
+            let dead = Vec::from_iter(layer.pages_within(pages.clone()));
             dead.into_iter().for_each(|page| _ = layer.remove(page));
         }
-        self.sections.iter_mut().for_each(|section| section.pages.retain(|page, _| !pages.contains(page)));
+        for section in &mut self.sections {
+            section.pages.extract_if(pages.clone(), |_, _| true).for_each(drop);
+        }
     }
 
     /// Takes out of the open sections those bytes of a page for which `dead` has a stamp at least as late. Tells whether
@@ -413,6 +419,11 @@ impl Writes {
     /// The pages of which that is true.
     pub fn pages(&self) -> impl Iterator<Item = Page> {
         self.layers().flat_map(Changes::pages)
+    }
+
+    /// Those of them that lie in a range.
+    pub fn pages_within(&self, pages: Range<Page>) -> impl Iterator<Item = Page> {
+        self.layers().flat_map(move |layer| layer.pages_within(pages.clone()))
     }
 
     /// Those bytes but for the posted ones, in stages: what was written before each lock was taken, and then the rest.

@@ -3,7 +3,7 @@
 use lockclock_memory::{Address, ClockWords, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::restart::Written;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
@@ -17,6 +17,8 @@ const WORDS_AT_ONCE: usize = 256;
 pub struct SharedImage {
     shared: Rc<Shared>,
     is_workers: bool,
+    /// The pages that have been read through it.
+    reads: u64,
 }
 
 struct Shared {
@@ -56,6 +58,7 @@ impl SharedImage {
 impl Image for SharedImage {
     fn read(&mut self, first: Page, pages: &mut [PageBytes]) {
         self.prepare(first..Page(first.0 + pages.len() as u64));
+        self.reads += pages.len() as u64;
         let stored = self.shared.pages.borrow();
         for (bytes, page) in pages.iter_mut().zip((first.0..).map(Page)) {
             *bytes = stored.get(&page).map_or([0; PAGE_SIZE], |bytes| **bytes);
@@ -119,6 +122,8 @@ pub struct Pages {
     /// Pages that are never mapped, as if they had private bytes.
     unshareable: Vec<Page>,
     pub written: Written,
+    /// How often a copy has been read.
+    reads: Cell<u64>,
 }
 
 impl Pages {
@@ -132,7 +137,12 @@ impl Pages {
             room,
             unshareable,
             written: Written::default(),
+            reads: Cell::new(0),
         }
+    }
+
+    pub fn looks(&self) -> u64 {
+        self.image.reads + self.reads.get()
     }
 
     pub fn has(&self, page: Page) -> bool {
@@ -231,6 +241,7 @@ impl Memory for Pages {
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {
+        self.reads.set(self.reads.get() + 1);
         let Some(Present::Copy(bytes)) = self.present.get(&page) else { panic!("{page:?} is no copy") };
         bytes
     }

@@ -127,6 +127,11 @@ impl World {
         self.processes.get(&id).is_some_and(|process| process.task.is_none())
     }
 
+    /// How often a worker has read a page of its node's image, or one of its copies.
+    pub fn looks_of(&self, id: WorkerId) -> u64 {
+        self.processes[&id].memory.looks()
+    }
+
     /// Whether a worker has a copy of a page, however old.
     pub fn has_page(&self, id: WorkerId, page: Page) -> bool {
         self.processes[&id].memory.has(page)

@@ -21,6 +21,7 @@ mod handovers;
 mod held_back;
 mod large;
 mod loans;
+mod long_sections;
 mod meshes;
 mod monitors;
 mod neighbours;

@@ -26,6 +26,7 @@ use crate::handovers::*;
 use crate::held_back::*;
 use crate::large::*;
 use crate::loans::*;
+use crate::long_sections::*;
 use crate::meshes::*;
 use crate::monitors::*;
 use crate::neighbours::*;
@@ -49,6 +50,8 @@ use crate::witnesses::*;
 catches! {
     freed_stores: UnlockOutrunsFreedStores by stores_to_a_freed_block_do_not_race_with_its_next_life saying "the program has none",
     unsaved_at_a_breach: BreachMissesUnsavedReleases by a_breach_waits_for_a_release_that_has_yet_to_reach_its_home saying "wrong byte",
+    unnamed_store: NeighboursStoresUnnamed by it_sees_what_a_neighbour_has_published saying "missed a store",
+    unnamed_write: NodesWritesUnnamed by and_what_another_node_has saying "missed a store",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",

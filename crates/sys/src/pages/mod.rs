@@ -262,12 +262,20 @@ impl Pages {
     }
 
     /// Fills copies elsewhere, and puts them in place at one stroke.
-    unsafe fn move_in(&mut self, pages: Range<Page>, bytes: &[PageBytes]) -> io::Result<()> {
+    unsafe fn move_in(
+        &mut self,
+        pages: Range<Page>,
+        bytes: &[PageBytes],
+        access: MprotectFlags,
+    ) -> io::Result<()> {
         let (start, length) = span(&pages);
         // SAFETY: the kernel picks a free address for the bytes, and the caller answers for the pages.
         unsafe {
             let apart = self.map_private(std::ptr::null_mut(), length, READ_WRITE, MapFlags::empty())?;
             apart.cast::<PageBytes>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
+            if !access.contains(MprotectFlags::WRITE) {
+                mprotect(apart, length, access)?;
+            }
             mremap_fixed(apart, length, length, MremapFlags::MAYMOVE, start)?;
         }
         self.kept.remove(Block::covering(pages.clone()));
@@ -282,11 +290,31 @@ impl Pages {
     /// # Safety
     /// See [`Self::map`].
     pub unsafe fn install(&mut self, first: Page, bytes: &[PageBytes]) {
+        // SAFETY: the caller's promise.
+        unsafe { self.install_with(first, bytes, MprotectFlags::READ | MprotectFlags::WRITE) }
+    }
+
+    /// The same for one that no other thread can store to, even for a moment.
+    ///
+    /// # Safety
+    /// See [`Self::map`].
+    pub unsafe fn install_read_only(&mut self, page: Page, bytes: &PageBytes) {
+        // SAFETY: the caller's promise.
+        unsafe { self.install_with(page, std::slice::from_ref(bytes), MprotectFlags::READ) }
+    }
+
+    unsafe fn install_with(&mut self, first: Page, bytes: &[PageBytes], access: MprotectFlags) {
         let pages = first..Page(first.0 + bytes.len() as u64);
+        let restrict = |pages: &_| {
+            if !access.contains(MprotectFlags::WRITE) {
+                // SAFETY: the caller's promise.
+                unsafe { protect(pages, access) }
+            }
+        };
         let has_bystanders = (self.has_bystanders)();
         if has_bystanders && self.userfault.is_none() {
             // SAFETY: the caller's promise.
-            return unsafe { self.move_in(pages, bytes) }
+            return unsafe { self.move_in(pages, bytes, access) }
                 .expect("cannot copy a shared page; is memory exhausted?");
         }
         let is_kept = !has_bystanders
@@ -301,6 +329,7 @@ impl Pages {
         }
         self.kept.remove(Block::covering(pages.clone()));
         if let Some(userfault) = self.userfault.as_ref().filter(|_| !is_kept) {
+            restrict(&pages);
             // One request fills only one mapping, and the kernel does not always join those that could be one.
             let one_by_one = |_| {
                 (first.0..)
@@ -318,6 +347,7 @@ impl Pages {
             protect(&pages, MprotectFlags::READ | MprotectFlags::WRITE);
             span(&pages).0.cast::<PageBytes>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
         }
+        restrict(&pages);
         self.runs.set(pages, Kind::Copy);
     }
 

@@ -147,7 +147,7 @@ pub(super) fn is_hint(instruction: &Instruction) -> bool {
 }
 
 /// What it does to that operand. The decoder takes a store whose mask is in a vector for one of all its bytes.
-pub(super) fn access_to(instruction: &Instruction, operand: &UsedMemory) -> OpAccess {
+fn access_to(instruction: &Instruction, operand: &UsedMemory) -> OpAccess {
     use Mnemonic::*;
     match (instruction.mnemonic(), operand.access()) {
         (Vmaskmovps | Vmaskmovpd | Vpmaskmovd | Vpmaskmovq, OpAccess::Write) => OpAccess::CondWrite,
@@ -197,7 +197,7 @@ fn address_of(instruction: &Instruction, operand: u32, registers: &Registers) ->
     instruction.virtual_address(operand, 0, value).map(|address| address as usize)
 }
 
-fn thread_pointer() -> u64 {
+pub(super) fn thread_pointer() -> u64 {
     let pointer;
     // SAFETY: a thread's block begins with its own address.
     unsafe { std::arch::asm!("mov {}, fs:0", out(reg) pointer, options(nostack, readonly, preserves_flags)) };
@@ -311,7 +311,7 @@ fn run_again(original: &Instruction, registers: &mut Registers, bus: &mut impl B
         unsafe { registers.run(&code) }?;
         registers.set(RSP, registers.get(stack));
         [pointer, stack].into_iter().zip(kept).for_each(|(spare, value)| registers.set(spare, value));
-        Some(line)
+        Some((line, registers.flags))
     };
     let mut before = Line([0; 64]);
     let Some(address) = operand else { return run_on(before).map(drop) };
@@ -322,13 +322,16 @@ fn run_again(original: &Instruction, registers: &mut Registers, bus: &mut impl B
     if !matches!(access, OpAccess::Write | OpAccess::CondWrite) {
         bus.load(address, &mut before.0[..size])?;
     }
-    let after = run_on(before)?;
+    let (after, flags) = run_on(before)?;
+    let has_swapped =
+        matches!(original.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b)
+            && holds(ConditionCode::e, flags);
     match access {
         OpAccess::Write | OpAccess::ReadWrite => bus.store(address, &after.0[..size]),
-        OpAccess::ReadCondWrite if after.0 != before.0 => bus.store(address, &after.0[..size]),
+        OpAccess::ReadCondWrite if after.0 != before.0 || has_swapped => bus.store(address, &after.0[..size]),
         // A masked store changes no register. It has stored those bytes that come out the same over other contents.
         OpAccess::CondWrite => {
-            let again = run_on(Line([u8::MAX; 64]))?;
+            let (again, _) = run_on(Line([u8::MAX; 64]))?;
             let stored = Vec::from_iter((0..size).filter(|&at| after.0[at] == again.0[at]));
             for run in stored.chunk_by(|one, next| one + 1 == *next) {
                 bus.store(address + run[0], &after.0[run[0]..][..run.len()]);

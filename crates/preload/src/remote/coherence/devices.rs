@@ -123,7 +123,7 @@ pub fn shown(real: u64) -> u64 {
 pub fn renumber(call: SystemCall) {
     use libc::{SYS_fstat, SYS_lstat, SYS_newfstatat, SYS_stat, SYS_statx};
     let Some((_, place)) =
-        call.described().find(|(kind, _)| matches!(kind, Argument::Pointer(Use::Updates(_))))
+        call.described().find(|(kind, _)| matches!(kind, Argument::Pointer(Use::Updates(..))))
     else {
         return;
     };

@@ -43,7 +43,10 @@ pub(crate) enum Task {
     /// For a page that it may be the only one to write.
     Exclusive,
     /// For those of the pages that a large section will store to that are still being claimed or fetched.
-    Store(PageMap),
+    Store {
+        left: PageMap,
+        has_asked: bool,
+    },
     /// For all that it depends on to be saved, and for the node's requests about pages through this one.
     Release(Release, RequestId),
     Save(LockId, Clock),
@@ -103,6 +106,8 @@ pub(crate) struct Client {
     pub waiter: Waiter,
     /// It wants to [adjourn](super::adjournments) its wait at a barrier.
     pub is_adjourning: bool,
+    /// From its next answer on, it is to be told what has changed in the image.
+    pub is_to_follow: bool,
     /// It wants to take its arrival there back.
     pub is_withdrawing: bool,
     /// The barrier at which it has, and the answer once that has come.

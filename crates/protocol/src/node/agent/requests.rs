@@ -44,6 +44,13 @@ impl Agent {
         if !self.may_send(worker, &request, cx) {
             return self.expel(worker, cx);
         }
+        cx.image.note_request(worker, &request);
+        // After any other request, a worker with many copies has had to compare them all.
+        self.clients.of(worker).is_to_follow = matches!(
+            request,
+            Request::Alive(_) | Request::Rewrite { .. } | Request::AwaitBytes { .. } | Request::Ask { .. }
+        ) && (self.locks.holds_any(worker)
+            || self.ordering.is_writer(worker));
         if !matches!(request, Request::Fetch { .. }) {
             self.pages.begin_era();
         }
@@ -101,7 +108,7 @@ impl Agent {
             }
             Request::Store(pages) => {
                 self.pages.claim_large(&pages, cx);
-                client.task = Task::Store(pages);
+                client.task = Task::Store { left: pages, has_asked: false };
             }
             Request::Release(release) => self.release(worker, release, cx),
             Request::Enqueue(cond, wait) => {

@@ -12,7 +12,7 @@ use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::{Done, Grant};
-use lockclock_memory::{Block, PageSet, runs};
+use lockclock_memory::{Block, Image, PageSet, runs};
 
 impl CachedBlock {
     /// The ready pages that have neither bytes nor memory.

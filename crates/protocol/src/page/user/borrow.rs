@@ -10,7 +10,7 @@ use super::state::State::{Absent, Fetching, Shared};
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{Lent, ToPageUser};
-use lockclock_memory::{Block, Excerpts, PageDiff, PageSet, Stamp, runs};
+use lockclock_memory::{Block, Excerpts, Image, PageDiff, PageSet, Stamp, runs};
 
 /// A reader, the pages that it has asked for, and their owner's time.
 pub(super) type Loan = (NodeId, PageSet, Stamp);

@@ -8,7 +8,7 @@ use super::in_flight::Sent;
 use super::state::State::Fetching;
 use crate::context::Context;
 use crate::types::blocks_within;
-use lockclock_memory::{Block, Page, PageMap, PageSet};
+use lockclock_memory::{Block, Image, Page, PageMap, PageSet};
 use std::ops::Range;
 
 impl PageUser {

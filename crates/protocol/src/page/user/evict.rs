@@ -17,7 +17,7 @@ use super::{ENTRIES_SHARE, PageUser};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::job::Mode;
-use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet, runs};
+use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, PageSet, runs};
 use std::collections::{BTreeSet, VecDeque};
 
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.

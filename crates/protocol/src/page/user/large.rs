@@ -69,14 +69,24 @@ impl PageUser {
 
     /// Lets a worker store to as many of the pages that are `left` as it can now, until its next request, and gives those.
     /// It waits for the claims, and for pages that have gone to another node since it copied them.
-    pub fn open_large(&mut self, worker: WorkerId, left: &mut PageMap, cx: &mut Context) -> PageMap {
-        let mut opened = PageMap::default();
-        for (block, pages) in std::mem::take(left).blocks() {
+    ///
+    /// Each of those answers brings the worker here again. So once it `has_asked` for all, it stops at the first block that is on its way.
+    pub fn open_large(
+        &mut self,
+        worker: WorkerId,
+        left: &mut PageMap,
+        has_asked: bool,
+        cx: &mut Context,
+    ) -> PageMap {
+        let (mut opened, mut waiting) = (PageMap::default(), Vec::new());
+        while let Some((block, pages)) = left.pop_first() {
             let cached = self.block(block);
             let locked = cached.locked();
             planted::bug!(SectionStoredOverLockedBytes => let locked = PageSet::NONE);
             let pages = pages & !locked;
             let ready = pages & cached.ready() & !cached.claims.pages();
+            let is_on_its_way =
+                ready != pages && (pages & cached.states[Absent] & !cached.claims.pages()).is_empty();
             if ready != pages {
                 cached.add_waiter(worker);
                 self.in_flight.watch(worker);
@@ -85,9 +95,13 @@ impl PageUser {
             }
             self.break_habit(block, ready);
             self.let_store_once(worker, block, ready, cx);
-            left.add([(block, pages & !ready)]);
+            waiting.push((block, pages & !ready));
             opened.add([(block, ready)]);
+            if has_asked && is_on_its_way {
+                break;
+            }
         }
+        left.add(waiting);
         cx.counters.pages_stored += opened.len() as u64;
         opened
     }

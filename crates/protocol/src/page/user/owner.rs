@@ -15,7 +15,7 @@ use super::state::State::{Absent, Offered, Owned};
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{Borrowing, RequestId, Resume, Sharer, Surrender, ToPageUser, ToSharer};
-use lockclock_memory::{Block, Excerpts, Page, PageBytes, PageDiff, PageSet};
+use lockclock_memory::{Block, Excerpts, Image, Page, PageBytes, PageDiff, PageSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

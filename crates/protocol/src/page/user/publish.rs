@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::types::job::Mode;
 use crate::wire::RequestId;
 use crate::wire::request::{Release, Within};
-use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Image, Page, PageSet, Stamp};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

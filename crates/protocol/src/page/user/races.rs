@@ -15,7 +15,7 @@ use super::state::State::{Owned, Shared};
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::Beneath;
-use lockclock_memory::{Changes, EncodedDiff, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp};
+use lockclock_memory::{Changes, EncodedDiff, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp};
 
 /// What diffs were written over may add one part in so many to the bytes that a node publishes, after the first so many.
 const BENEATH_SHARE: u64 = 128;

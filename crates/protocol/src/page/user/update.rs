@@ -14,7 +14,7 @@ use super::state::State::{Fetching, Offered, Owned, Shared};
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{ToSharer, Update};
-use lockclock_memory::{Block, EncodedDiff, PAGE_SIZE, PageSet};
+use lockclock_memory::{Block, EncodedDiff, Image, PAGE_SIZE, PageSet};
 use std::borrow::Cow;
 
 impl PageUser {

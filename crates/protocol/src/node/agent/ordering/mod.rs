@@ -46,6 +46,10 @@ impl Ordering {
         self.writers.exclusive_around(worker, page)
     }
 
+    pub fn is_writer(&self, worker: WorkerId) -> bool {
+        self.writers.has_pages(worker)
+    }
+
     pub fn note_join(&mut self, worker: WorkerId) {
         self.readers.note_join(worker);
     }

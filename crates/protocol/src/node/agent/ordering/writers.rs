@@ -87,6 +87,10 @@ impl Writers {
         Some(pages)
     }
 
+    pub fn has_pages(&self, worker: WorkerId) -> bool {
+        self.writers.get(&worker).is_some_and(|writer| !writer.pages.is_empty())
+    }
+
     /// Whether nobody wants a page, now or later.
     pub fn is_idle(&self) -> bool {
         self.waiters.is_empty() && self.put_off.is_empty()
