@@ -124,6 +124,10 @@ pub enum Bug {
     BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made from a bypass, as if the page were granted.
     BypassKept,
+    /// A worker with many copies is not told where its node has written to the image.
+    NodesWritesUnnamed,
+    /// Nor where another worker of its node has.
+    NeighboursStoresUnnamed,
     /// A window lacks what the worker's open sections have stored there.
     WindowLacksOwnBytes,
     /// A window stays open through an acquire that the node has answered.
@@ -458,6 +462,8 @@ pub enum Bug {
     DroppedPagesForgotten,
     /// It gives a silent machine up after the short timeout, though it cannot go back.
     BarredJobIsImpatient,
+    /// So do the members below the silent one in the tree, who lack the record that bars it.
+    BarPassesOnlyAlongTheTree,
     /// A machine that is much smaller than the others ends the job when its memory runs out.
     SmallMachineEndsJob,
     /// A job goes back to its start, though it has changed files.
