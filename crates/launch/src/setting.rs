@@ -202,6 +202,11 @@ impl Setting {
         self.cluster.own_machine().is_some()
     }
 
+    /// Whether output counts as shown only once its file is synced. The job, or its checkpoint, may outlive the machine that writes it.
+    pub fn syncs_output(&self) -> bool {
+        self.data.is_some() || self.cluster.role != Role::Emulating
+    }
+
     /// Whether another call of [`Self::plan`] gives other ports.
     pub fn can_change_ports(&self) -> bool {
         self.port.is_none() && !self.is_apart()

@@ -528,7 +528,7 @@ impl<'a> Head<'a> {
                 if !rest.is_empty() {
                     self.mark(self.shown);
                 }
-                match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {
+                match if self.setting.syncs_output() && !rest.is_empty() { sync_output() } else { Ok(()) } {
                     Ok(()) => self.wardens.tell_all(&Down::Shown(self.shown)),
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }
@@ -543,7 +543,7 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Rewrite(number, _)) if number < self.last_rewriter => {}
             Event::Up(_, Up::Rewrite(number, rewrite)) => {
                 self.check_in_charge()?;
-                match nodes::rewrites::commit(&rewrite, self.setting.data.is_some()) {
+                match nodes::rewrites::commit(&rewrite, self.setting.syncs_output()) {
                     Ok(()) => {
                         self.last_rewriter = number;
                         self.wardens.tell_all(&Down::Rewritten(number));

@@ -551,7 +551,7 @@ impl Driver for Term {
     fn rewrite(&self, all: &[restart::Rewrite]) -> Result<(), Over> {
         rewrites::in_pieces(all).try_for_each(|rewrite| {
             if self.warden.streams == Streams::Own {
-                return rewrites::commit(&rewrite, self.warden.folder.is_some())
+                return rewrites::commit(&rewrite, self.warden.setting.syncs_output())
                     .map_err(|why| self.stop(why));
             }
             loop {

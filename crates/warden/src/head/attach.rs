@@ -45,7 +45,7 @@ impl AttachOptions {
         let (mut setting, surroundings) = (start.setting, start.surroundings);
         setting.cluster.role = Role::Head;
         // Another head may have come and gone since.
-        let counts = Bookmark::take(&setting).ok().filter(|it| it[1] >= shown);
+        let counts = Bookmark::take(&setting).ok().flatten().filter(|it| it[1] >= shown);
         Ok((setting, Inheritance { surroundings, members, shown, counts }))
     }
 

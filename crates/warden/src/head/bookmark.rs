@@ -5,6 +5,7 @@
 
 use lockclock_launch::setting::Setting;
 use lockclock_launch::turns::{key_of, own_folder};
+use lockclock_sys::warden::since_boot;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io;
@@ -56,12 +57,14 @@ impl Bookmark {
     }
 
     /// Takes the job's from the head that has it, and gives that one's last counts.
-    pub fn take(setting: &Setting) -> io::Result<Counts> {
+    pub fn take(setting: &Setting) -> io::Result<Option<Counts>> {
         let (path, mut counts) = (path_of(setting)?, [0; COUNTS_BYTES]);
         let file = File::options().read(true).write(true).open(&path)?;
+        // After a loss of power, the counts may have reached the disk without the output that they count.
+        let is_of_this_boot = file.metadata()?.modified()?.elapsed().unwrap_or_default() < since_boot();
         file.write_all_at(&[1], TAKEN_AT)?;
         fs::remove_file(path)?;
-        file.read_exact_at(&mut counts, 0).map(|()| decode(&counts))
+        file.read_exact_at(&mut counts, 0).map(|()| is_of_this_boot.then(|| decode(&counts)))
     }
 
     /// Whether an heir has. A cleaner of `/tmp` may remove the file too, so that alone says nothing.

@@ -32,8 +32,9 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
     let start = offset + (output.len() - rest.len()) as u64;
     // If this machine is lost, the others show again whatever they have not heard of.
     let relay = (warden.setting.ends.is_slurms && !rest.is_empty()).then(Relay::own).flatten();
+    let awaits_sync = warden.setting.ends.output_file.is_some() && !warden.setting.ends.is_slurms;
     let note = |count: usize| {
-        if relay.is_none() {
+        if relay.is_none() && !awaits_sync {
             warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
         }
     };
@@ -50,7 +51,7 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
             return warden.with(|state| state.logic.outlet.cut(count == 0));
         }
         Err(Cut::Broken(_)) => Err(Ending { status: Interrupted(SIGPIPE).status(), reason: None }),
-        Ok(()) if warden.folder.is_some() && !rest.is_empty() => sync_output().map_err(Ending::failed),
+        Ok(()) if !rest.is_empty() => sync_output().map_err(Ending::failed),
         Ok(()) => Ok(()),
     };
     if let (Some(relay), Ok(())) = (relay, &outcome) {
