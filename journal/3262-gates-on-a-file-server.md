@@ -32,6 +32,9 @@ These were reasoned through, and not built.
 My first harness hung in three of those. SIGSTOP had gone to a thread that waited for the client, so the machine was never frozen. NUMBERS
 
 **Cost.** A new file takes four more requests, and a rename or a removal one more, or three if another program might race for it. The first call in each folder after a checkpoint takes about three more. One machine's renames take turns.
-Between the steps of a rename the file has neither name, and a watcher sees two moves. A program that looks for the old name and then for the new, with no lock, can miss both.
+Between the steps of a rename the file has neither name, and a watcher sees two moves. Another program that looks for the old name and then for the new can miss both, as it can through a client's cache.
+
+**The job's own threads must not.** My first version let them: one that waited for `part` to go, and then opened `shot`, found nothing, with no failure at all. Now a thread that misses a name waits for the renames from it, by a token that renamers and seekers each share among themselves.
+To keep the token for all names during the call would have had every rename and lookup of the job take turns. A rank has no tokens, and waits only for its own machine's warden. A listing waits for nothing.
 
 **What is left.** `mkdir` and `link` name only the user's handles, and a client hides an open file by a rename of its own. Those still stop the job. None of this has run on a real server, and the simulator has no files.

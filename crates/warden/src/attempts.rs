@@ -96,7 +96,10 @@ fn make(
 
 /// Makes a call by way of a [gate](super::files::gates), if it can. Nothing is recorded meanwhile, since an open file has a passing name.
 fn pass(term: &Term, call: &Call) -> Result<Option<Result<(), Errno>>, Over> {
-    let Some((passage, file)) = &call.passage else { return Ok(None) };
+    // The threads of a job on one machine have no tokens, and would see a file between its names.
+    let Some((passage, file)) = call.passage.as_ref().filter(|_| term.warden.setting.job.machines > 1) else {
+        return Ok(None);
+    };
     let (recorder, last) =
         (term.with(|state| state.run.workers.recorder.clone())?, call.to.as_ref().unwrap_or(&call.from));
     let mut recorder = recorder.lock().expect("a panic aborts");
