@@ -38,7 +38,7 @@ pub const ALL: Duties = Duties {
 
 pub fn before(call: &Call) {
     atomics::finish();
-    mappings::signs::before(call);
+    mappings::routine::before(call);
     hand_over(call);
     mappings::unsaved::before(call);
     mappings::transfers::note_call(call);

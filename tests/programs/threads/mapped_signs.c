@@ -1,4 +1,4 @@
-/* Stores to a mapped file, gives a sign, and then computes, so that only the sign can have brought the store to the file.
+/* Stores to a mapped file, gives a sign, and then computes, so that only the sign can have brought just that store to the file.
    The arguments are the sign, the mapping's length in kilobytes, and "thread" if a second thread is to do all that, or "section" if
    that is to hold a mutex too. */
 #define _GNU_SOURCE
@@ -24,6 +24,16 @@ static pthread_barrier_t pair;
 
 static int is(const char *name) { return !strcmp(sign, name); }
 
+static void compute(void) {
+    for (unsigned long step = 0;; step++) __asm__ volatile("" : "+r"(step) : : "memory");
+}
+
+static void await_nothing(void) {
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    static pthread_cond_t silence = PTHREAD_COND_INITIALIZER;
+    for (pthread_mutex_lock(&mutex);;) pthread_cond_wait(&silence, &mutex);
+}
+
 static void *work(void *unused) {
     pid_t child = 0;
     int lock = open("progress", O_RDONLY);
@@ -41,7 +51,12 @@ static void *work(void *unused) {
     if (is("sleep")) sleep(1000);
     if (is("read")) (void)!read(never[0], &lock, 1);
     while (is("barrier")) pthread_barrier_wait(&pair);
-    for (;;) __asm__ volatile("");
+    if (is("join")) pthread_exit(NULL);
+    if (is("condition")) await_nothing();
+    if (is("meeting")) pthread_barrier_wait(&pair);
+    // A write-back that comes by itself has this too.
+    if (!is("none")) mapping[length - 2] = '!';
+    compute();
     return unused;
 }
 
@@ -65,6 +80,9 @@ int main(int count, char **words) {
     pthread_t thread;
     if (pipe(never)) return 1;
     if (is("barrier")) pthread_barrier_init(&pair, NULL, 2), pthread_create(&thread, NULL, keep_company, NULL);
-    if (count > 3) pthread_create(&thread, NULL, strcmp(words[3], "section") ? work : work_in_section, NULL), pthread_join(thread, NULL);
-    else work(NULL);
+    if (is("meeting")) pthread_barrier_init(&pair, NULL, 2);
+    if (count == 3) work(NULL);
+    pthread_create(&thread, NULL, strcmp(words[3], "section") ? work : work_in_section, NULL);
+    if (!is("condition") && !is("meeting")) pthread_join(thread, NULL);
+    compute();
 }

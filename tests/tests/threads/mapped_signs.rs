@@ -10,7 +10,7 @@ fn gives_store(sandbox: &Sandbox, arguments: &str) {
 
 fn gives_store_under(sandbox: &Sandbox, options: &str, arguments: &str) {
     let job = sandbox.start(&format!("run --on-failure stop {options} -- ./mapped_signs {arguments}"));
-    job.eventually(arguments, || fs::read(sandbox.path("data")).ok()?.ends_with(b"x").then_some(()));
+    job.eventually(arguments, || fs::read(sandbox.path("data")).ok()?.ends_with(b"\0x").then_some(()));
     signal(job.pid(), Signal::KILL);
     job.finish();
     fs::remove_file(sandbox.path("data")).unwrap();
@@ -32,6 +32,22 @@ fn a_thread_that_gives_no_sign_writes_back_before_it_waits_and_at_some_barrier()
     for arguments in ["sleep 4", "sleep 4096 thread", "read 4", "read 4096 thread", "barrier 4096"] {
         gives_store(&sandbox, arguments);
     }
+}
+
+/// Each takes ten seconds, so all run at once.
+#[test]
+fn the_stores_of_a_thread_that_only_computes_or_waits_for_one_or_has_ended_reach_the_file() {
+    let stories =
+        ["none 4", "none 4096 thread", "condition 4 thread", "meeting 4096 thread", "join 4 thread"];
+    std::thread::scope(|scope| {
+        for (index, arguments) in stories.into_iter().enumerate() {
+            scope.spawn(move || {
+                let sandbox = Sandbox::new();
+                sandbox.compile("tests/programs/threads/mapped_signs.c", &[]);
+                gives_store_under(&sandbox, ["--nodes 2", "--nodes 2 --strict"][index % 2], arguments);
+            });
+        }
+    });
 }
 
 #[test]

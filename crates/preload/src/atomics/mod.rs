@@ -61,7 +61,7 @@ const FRAME_BYTES: usize = 64 << 10;
 /// Makes the atomic instructions of all loaded files trap. Gives what a new thread is to [`adopt`].
 pub fn watch() -> Vec<Found> {
     if !sites::are_any() {
-        spinning::start();
+        spinning::ensure();
     }
     output::note_libraries();
     posted::note_libraries();

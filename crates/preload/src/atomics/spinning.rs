@@ -19,6 +19,7 @@ use crate::base::context::{Flag, Solo, in_program, is_alone, me};
 use crate::base::signal_set::Signals;
 use crate::base::{actions, commons, signals, single_thread, stop};
 use crate::remote::sleepers;
+use crate::services::mappings::routine;
 use crate::services::{output, settings, streams};
 use crate::trust::{reentry, strict};
 use crate::{heap, restart};
@@ -105,6 +106,13 @@ pub fn start() {
     });
     IS_WATCHED.set(ticks::start());
     sleepers::start(IS_WATCHED.get());
+}
+
+/// The same, unless it has one.
+pub fn ensure() {
+    if !is_watched() {
+        start();
+    }
 }
 
 /// Starts it again in a copy of the process, if it was running.
@@ -239,11 +247,15 @@ fn look_at_thread(context: &mut ucontext_t) {
         // A store that is ordered is not even seen on its own node until then.
         runtime::ordering::show_in_passing();
     }
+    if is_alone() {
+        routine::tick(|| {});
+    }
     if !sites::is_programs_code(site) {
         return;
     }
     kept::tick();
     posted::tick();
+    routine::tick(super::finish_quietly);
     single_thread::end_if_deaf(|| context.uc_sigmask.into());
     if quiet_ticks >= TICKS_PER_PUBLICATION
         && !runtime::ordering::has_grace()

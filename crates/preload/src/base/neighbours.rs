@@ -15,6 +15,8 @@ pub struct Neighbours {
     pub show_unseen_writes: fn(),
     /// Has mapped files get their stores, before a write that no trap sees and that another program may notice.
     pub before_sign: fn(),
+    /// Has the thread's timer run, though the program may have no other thread yet.
+    pub start_ticks: fn(),
     /// Whether a descriptor leads where standard output or error does.
     pub is_output: fn(c_int) -> bool,
     /// Sends on this thread's unfinished lines.
@@ -30,6 +32,7 @@ const NONE: Neighbours = Neighbours {
     note_unseen_write: |_, _| (),
     show_unseen_writes: || (),
     before_sign: || (),
+    start_ticks: || (),
     is_output: |_| false,
     flush_output: || (),
     may_have_children: || false,

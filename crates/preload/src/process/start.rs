@@ -78,6 +78,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
         note_unseen_write: unseen::note,
         show_unseen_writes: unseen::show,
         before_sign: signs::before_giving,
+        start_ticks: atomics::spinning::ensure,
         is_output: output::is_duplicate,
         flush_output: output::flush_own,
         may_have_children: children::may_be_running,

@@ -158,6 +158,12 @@ pub fn first_unborn() -> WorkerId {
     (1..).map(WorkerId).filter(is_alive).find(|&thread| !exists(thread)).expect("there are more numbers")
 }
 
+/// The threads that have not ended, in a ring with `main`, from the one after this thread to the one before it.
+pub fn successors() -> impl Iterator<Item = WorkerId> {
+    let later = (me().0 + 1..).map(WorkerId).filter(is_alive).take_while(|&thread| exists(thread));
+    later.chain((0..me().0).map(WorkerId).filter(is_alive))
+}
+
 /// The other threads that have not ended, and `main`.
 pub fn others() -> BTreeSet<WorkerId> {
     let living = (1..).map(WorkerId).filter(is_alive).take_while(|&thread| exists(thread));

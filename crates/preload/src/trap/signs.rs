@@ -5,7 +5,7 @@ use crate::base::system_call::{Emulated, SystemCall, borrow};
 use crate::base::system_calls::Deed;
 use crate::remote::descriptors::{is_own, regular};
 use crate::remote::mapped;
-use crate::services::mappings::{outsiders, signs};
+use crate::services::mappings::{outsiders, routine, signs};
 use crate::services::output;
 use libc::{O_CREAT, O_TRUNC, c_int};
 use lockclock::runtime;
@@ -110,7 +110,7 @@ pub fn around(call: SystemCall, make: impl FnOnce(SystemCall) -> Emulated) -> Em
     if is_sign(call) {
         signs::before_giving();
     } else if waits(call) {
-        signs::before_waiting();
+        routine::before_waiting();
     }
     if !may_hear(call) {
         return make(call);

@@ -104,6 +104,7 @@ impl Claim {
         }
         self.relist(|listed| listed.is_writable = true);
         writers::have_stores_noted(self.range.clone());
+        super::routine::note_copy();
         Ok(())
     }
 

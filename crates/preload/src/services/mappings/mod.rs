@@ -33,6 +33,7 @@ mod pristine;
 pub mod private;
 mod proofs;
 mod reach;
+pub mod routine;
 mod runs;
 mod scratch;
 pub mod signs;

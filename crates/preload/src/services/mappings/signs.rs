@@ -7,7 +7,7 @@
 //! If there are none, it makes no call. Catching up is a pass over the whole file, unless a [`Proof`] spares that.
 //!
 //! A job that is killed loses the stores since its last sign, as if it had been killed just then. So that those are few, each thread
-//! also writes its own back before it waits in the kernel, and now and then when it synchronises.
+//! also writes its own back [without a sign](super::routine).
 
 use super::contents::{Occasion, Writer, publish_stores};
 use super::outsiders::HEAD_BYTES;
@@ -16,7 +16,6 @@ use super::proofs::{Hearing, Proof};
 use super::publish_quietly;
 use super::runs::clamp;
 use super::windows::Window;
-use crate::base::commons;
 use crate::base::context::{Solo, in_program, is_alone, is_child, me};
 use crate::base::halting::IS_HALTED;
 use crate::base::neighbours::neighbours;
@@ -26,17 +25,11 @@ use crate::{remote, restart};
 use lockclock::runtime;
 use lockclock_memory::Block;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Call, Question};
-use lockclock_sys::clock;
 use lockclock_sys::image::Seen;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-
-/// A thread that gives no sign writes its stores back after so long, and after so many times as long as that last took.
-const INTERVAL: Duration = Duration::from_secs(10);
-const RESTS_PER_WRITE_BACK: u32 = 100;
 
 /// What this thread knew when it last took a sign.
 #[derive(Default)]
@@ -47,21 +40,13 @@ struct Heard {
     time_of_day: Duration,
 }
 
-/// The write-backs of this thread's own stores.
-#[derive(Default)]
-struct Own {
-    written: Written,
-    asking: Option<u64>,
-    is_due_at: Option<Duration>,
-}
-
 /// Whether no program but a child can get at a window's file.
 fn is_jobs_alone(window: &Window) -> bool {
     window.state.is_scratch && !MAPPED.glance_at(|list| list.has_passed_files)
 }
 
 /// The addresses from the first copy to the last.
-fn hull() -> Option<Range<usize>> {
+pub(super) fn hull() -> Option<Range<usize>> {
     MAPPED.glance_at(|list| {
         let copies = list.followed().filter(|it| it.is_copy()).map(Mapped::range);
         copies.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end))
@@ -70,7 +55,7 @@ fn hull() -> Option<Range<usize>> {
 
 /// The copies, as of this thread's last write-back.
 #[derive(Default)]
-struct Written {
+pub(super) struct Written {
     /// The version of their list, and whether a child may have been running.
     circumstances: Option<(u64, bool)>,
     /// The runs that another program could be using, by their starts.
@@ -136,6 +121,14 @@ impl Written {
             | runtime::ordering::is_on()
     }
 
+    /// Writes back what has changed in these blocks.
+    pub(super) fn give_blocks(&mut self, blocks: BTreeSet<Block>) {
+        if !blocks.is_empty() {
+            self.stored = Some(blocks);
+            self.renew((neighbours().may_have_children)());
+        }
+    }
+
     fn renew(&mut self, may_have_children: bool) {
         synchronisation::before_rpc();
         publish_stores();
@@ -178,7 +171,6 @@ impl Written {
 
 static HEARD: Solo<Heard> = Solo::new();
 static WRITTEN: Solo<Written> = Solo::new();
-static OWN: Solo<Own> = Solo::new();
 
 /// Whether any window follows its file, and this thread is at a place where it can pass over that. No handler runs during a pass.
 pub fn apply() -> bool {
@@ -190,7 +182,7 @@ pub fn apply() -> bool {
         && (may_adjourn || !runtime::is_in_call())
 }
 
-fn may_have_stores() -> bool {
+pub(super) fn may_have_stores() -> bool {
     apply() && mapped::are_any_copies()
 }
 
@@ -212,46 +204,6 @@ pub fn before_giving() {
             written.renew(may_have_children);
         }
     });
-}
-
-/// To be called before it waits in the kernel. Other threads' stores are left to those, so one that only watches them fetches nothing.
-pub fn before_waiting() {
-    let Some(hull) = may_have_stores().then(hull).flatten() else { return };
-    OWN.with(|Own { written, asking, .. }| {
-        let earlier = asking.unwrap_or_else(|| runtime::stored_since(u64::MAX, hull.clone()).1);
-        runtime::tripwires();
-        let (stored, latest) = runtime::stored_since(earlier, hull);
-        *asking = Some(latest);
-        if !stored.is_empty() {
-            written.stored = Some(BTreeSet::from_iter(stored));
-            written.renew((neighbours().may_have_children)());
-        }
-    });
-}
-
-/// To be told of each call by which it synchronises.
-pub fn before(call: &Call) {
-    let is_programs = match *call {
-        Call::Lock(lock) => commons::is_programs(lock),
-        _ => matches!(call, Call::Ask(Question::Barrier(_))),
-    };
-    if !is_programs || runtime::in_handler() || !may_have_stores() {
-        return;
-    }
-    let began = clock::now();
-    let first = |own: &mut Own| {
-        // From now on its stores are noted, with those that it is about to publish.
-        own.asking = own.asking.or_else(|| Some(runtime::stored_since(u64::MAX, hull()?).1));
-        runtime::tripwires();
-        *own.is_due_at.insert(began + INTERVAL)
-    };
-    if began >= OWN.with(|own| own.is_due_at.unwrap_or_else(|| first(own)))
-        && !commons::is_in_programs_section()
-    {
-        before_waiting();
-        let rest = INTERVAL.max(clock::now().saturating_sub(began) * RESTS_PER_WRITE_BACK);
-        OWN.with(|own| own.is_due_at = Some(began + rest));
-    }
 }
 
 /// Whether a file with this time of change, in seconds, can hold a sign that this thread has not taken. A server's clock may be slow.
