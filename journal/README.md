@@ -539,5 +539,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Sixteen machines, for the release](3122-sixteen-machines-for-the-release.md)
 - [The check of 0.5](3130-the-check-of-0.5.md)
 - [Installing the release](3140-installing-the-release.md)
+- [Proving the whole undoing](3220-proving-the-whole-undoing.md)
+- [Write-backs without a sign](3221-write-backs-without-a-sign.md)
 - [What has changed since the last answer](3240-what-has-changed-since-the-last-answer.md)
 - [Every way to store](3241-every-way-to-store.md)

@@ -18,8 +18,8 @@ int main(int count, char **words) {
     int traces = open("traces", O_RDONLY), ends[2], is_ahead = !strcmp(words[1], "ahead");
     char *all = mmap(NULL, is_ahead ? LAST : FIRST, PROT_READ, MAP_SHARED, traces, 0);
     gate("one");
-    // A byte in a pipe puts further checkpoints off.
-    assert(!pipe(ends) && write(ends[1], "", 1) == 1);
+    // One end of a pipe puts further checkpoints off.
+    assert(!pipe(ends) && !close(ends[1]));
     gate("two");
     if (!strcmp(words[1], "anew")) all = mmap(NULL, LAST, PROT_READ, MAP_SHARED, traces, 0);
     if (!strcmp(words[1], "extended")) all = mremap(all, FIRST, LAST, MREMAP_MAYMOVE);

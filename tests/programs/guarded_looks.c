@@ -34,7 +34,7 @@ int main(int argc, char **argv) {
     assert(write(result, "1", 1) == 1 && (!strstr(how, "inner") || !flock(result, LOCK_EX)));
     fputs("at one\n", stderr);
     for (int ends[2] = {0}; access("one", F_OK); usleep(10000))
-        assert(!strstr(how, "piped") || ends[0] || access("/proc/self/cwd/.lockclock-pipe", F_OK) || !pipe(ends));
+        assert(!strstr(how, "piped") || ends[0] || access("/proc/self/cwd/.lockclock-pipe", F_OK) || (!pipe(ends) && !close(ends[1])));
     if (strstr(how, "gap")) {
         assert(!flock(lock, LOCK_UN));
         fputs("at two\n", stderr);

@@ -6,11 +6,16 @@ program inquiry
       import
       integer(c_int) :: ends(2)
     end function
+    integer(c_int) function close_end(number) bind(c, name='close')
+      import
+      integer(c_int), value :: number
+    end function
   end interface
   integer(c_int) :: ends(2), number
   open (17, file='work'); write (17, *) 1; flush (17)
   call gate('one')
-  if (pipe(ends) /= 0) stop 1 ! It puts later checkpoints off.
+  if (pipe(ends) /= 0) stop 1
+  if (close_end(ends(2)) /= 0) stop 1 ! The other end puts later checkpoints off.
   inquire (file='work', number=number)
   close (17, status='delete')
   call gate('two')

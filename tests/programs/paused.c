@@ -12,6 +12,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/select.h>
+#include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -112,13 +113,13 @@ static void main_exits(void) { start_without_alarms(end_rightly), pthread_exit(N
 static int silent[2];
 
 static void *read_silence(void *unused) {
-    CHECK(read(silent[0], &(char){0}, 1) == 1);
+    CHECK(recv(silent[0], &(char){0}, 1, 0) == 1);
     return unused;
 }
 
-// A thread that is blocked on another's descriptor does not stand still, so the others do for a second at each attempt.
+// A thread that is in `recv` on another's socket does not stand still, so the others do for a second at each attempt.
 static void with_long_pauses(void (*work)(void)) {
-    CHECK(pipe(silent) == 0);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, silent) == 0);
     pthread_t reader = start_without_alarms(read_silence);
     fputs("at one\n", stderr);
     work();
@@ -188,7 +189,7 @@ static void mains_alarms(void) {
     pthread_t reader;
     is_main = 1;
     signal(SIGALRM, count_in_main);
-    CHECK(pipe(silent) == 0 && pthread_create(&reader, NULL, read_silence, NULL) == 0);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, silent) == 0 && pthread_create(&reader, NULL, read_silence, NULL) == 0);
     fputs("at one\n", stderr);
     await_alarms();
     CHECK(write(silent[1], "", 1) == 1 && pthread_join(reader, NULL) == 0);

@@ -490,8 +490,8 @@ static void remove_folder(int opens_first) {
     CHECK(mkdir("step", 0777) == 0 && lstat("step", &named) == 0);
     int folder = opens_first ? open("step", O_RDONLY) : -1, ends[2];
     gate("one");
-    // The pipe puts later checkpoints off.
-    CHECK(pipe(ends) == 0);
+    // One end of a pipe puts later checkpoints off.
+    CHECK(pipe(ends) == 0 && close(ends[1]) == 0);
     if (!opens_first) folder = open("step", O_RDONLY);
     CHECK(fstat(folder, &opened) == 0 && opened.st_dev == named.st_dev && opened.st_ino == named.st_ino);
     CHECK(stat("step", &again) == 0 && fstat(folder, &opened) == 0 && opened.st_ino == again.st_ino);

@@ -27,8 +27,9 @@ int main(int count, char **words) {
     signal(SIGINT, ask);
     report("begun\n"), gate("one");
     report("going on\n"), gate("two");
-    /* This puts checkpoints off. */
-    if (pipe((int[2]){0})) return 3;
+    /* One end of a pipe puts checkpoints off. */
+    int ends[2];
+    if (pipe(ends) || close(ends[1])) return 3;
     count > 1 ? put(words[1], "w", "a text that is longer than the log\n") : report("ending\n");
     gate("three");
     return asked ? 85 : 0;

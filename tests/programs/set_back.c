@@ -33,10 +33,10 @@ static void await(const char *name) {
     while (access(name, F_OK)) usleep(10000);
 }
 
-// The pipe puts later checkpoints off.
+// One end of a pipe puts later checkpoints off.
 static void be_saved(void) {
     await("../saved");
-    CHECK(pipe(ends) == 0);
+    CHECK(pipe(ends) == 0 && close(ends[1]) == 0);
 }
 
 static void be_killed(void) { await("../killed"); }

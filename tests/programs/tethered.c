@@ -9,7 +9,7 @@
 int main(int count, char **arguments) {
     int ends[2];
     if (count != 2) return 1;
-    if (!strcmp(arguments[1], "pipe") && pipe(ends)) return 1;
+    if (!strcmp(arguments[1], "pipe") && (pipe(ends) || close(ends[1]))) return 1;
     if (!strcmp(arguments[1], "child") && system("echo once >> log")) return 1;
     if (!strcmp(arguments[1], "cache") && (mkdir("cache", 0777) || system("echo once >> cache/log"))) return 1;
     if (!strcmp(arguments[1], "linked") && (creat("one", 0666) < 0 || link("one", "two") || unlink("one"))) return 1;

@@ -22,7 +22,7 @@ int main(int count, char **arguments) {
             lockclock_barrier();
         }
         if (lockclock_rank() == 0 && round < 2) await(round ? "killed" : "saved");
-        if (lockclock_rank() == 0 && round == 0 && pipe(ends)) return 1;
+        if (lockclock_rank() == 0 && round == 0 && (pipe(ends) || close(ends[1]))) return 1;
         lockclock_barrier();
     }
     return 0;

@@ -105,7 +105,7 @@ static int kill_from_thread(char *how) {
 
 int main(int count, char **arguments) {
     int ends[2];
-    if (count != 2 || (!strcmp(arguments[1], "hold-a-pipe") && pipe(ends))) return 1;
+    if (count != 2 || (!strcmp(arguments[1], "hold-a-pipe") && (pipe(ends) || close(ends[1])))) return 1;
     if (!strncmp(arguments[1], "kill", 4)) return kill_from_thread(arguments[1]);
     if (!strcmp(arguments[1], "edit")) return edit();
     if (!strcmp(arguments[1], "look")) return look();

@@ -30,6 +30,8 @@ mod random_writes;
 mod shared_files;
 #[path = "revival/surroundings.rs"]
 mod surroundings;
+#[path = "revival/undoing.rs"]
+mod undoing;
 #[path = "revival/watched_children.rs"]
 mod watched_children;
 
@@ -177,6 +179,35 @@ fn an_event_loop_is_saved_unless_a_byte_is_on_its_way() {
     let play = start(OFTEN, "busy");
     await_words(&play.job, "has a socket open");
     play.assert_right();
+}
+
+#[test]
+fn a_pipe_of_which_the_job_has_both_ends_comes_back_with_its_bytes() {
+    for (options, scene) in [(OFTEN, "threads"), (OFTEN, ""), (RANK, ""), (RANK, "threads")] {
+        let play = Play::on(stage_of("tests/programs/own_pipes.c"), options, scene);
+        play.go_back_to_a_checkpoint().go_back_to_a_checkpoint().assert_right();
+    }
+}
+
+#[test]
+fn pythons_pool_of_threads_goes_on_after_sigterm() {
+    let sandbox = Sandbox::new();
+    let script = "import os, time
+from multiprocessing.pool import ThreadPool
+with ThreadPool(2) as pool:
+    first = pool.map(abs, [-1, -2])
+    os.write(2, b'at one')
+    while not os.path.exists('one'): time.sleep(0.01)
+    print(first + pool.map(abs, [-3, -4]))";
+    fs::write(sandbox.path("pool.py"), script).unwrap();
+    let run = format!("run {RESTART} {NEVER} --data data --resume=if-any -- /usr/bin/python3 pool.py");
+    let job = sandbox.start(&run);
+    await_words(&job, "at one");
+    let sandbox = Play { job, sandbox }.adjourn();
+    fs::write(sandbox.path("one"), "").unwrap();
+    let finished = sandbox.run(&run);
+    assert!(!finished.stderr.contains("at one"), "{finished:?}");
+    assert_eq!(finished.success(), "[1, 2, 3, 4]\n");
 }
 
 #[test]

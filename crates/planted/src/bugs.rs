@@ -488,6 +488,12 @@ pub enum Bug {
     OnlyLastBytesJudged,
     /// A file's length is left to the sums of its pages, which cannot see zeroes.
     LengthUnchecked,
+    /// A reading that comes after the job's first change of its name in the log counts as one of the job's own work.
+    LateReadingIsJobsOwn,
+    /// A directory that was gone when the job made it again counts as one that going back restores.
+    RemadeDirectoryIsOld,
+    /// Each call that takes a name away is believed to take the file that its record names.
+    TakingsNeverRace,
     /// A commit empties the undo log, though the workers have changed files since they were let go.
     CommitForgetsLaterChanges,
     /// What was written before an attempt at a checkpoint that was put off is left out of the next.

@@ -308,7 +308,9 @@ impl Machine {
     }
 
     fn check_others(&self, duty: &Duty, heritage: &Heritage) -> Result<(), String> {
-        files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)
+        files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)?;
+        files::check_plan(duty)?;
+        files::check_nothing_is_taken(duty, &heritage.undo, self.term.me())
     }
 
     /// Tells the recorder of the files that the job has `written`, of which this machine looks after some.
@@ -483,6 +485,9 @@ impl Host for Machine {
                 let runs_here =
                     |worker| incarnation.likely_runner(worker, &heritage.manifest, job) == Some(me);
                 files::check_inputs(&heritage.undo, me, runs_here)?;
+                if incarnation.changes.can_be_recalled() && incarnation.changes.is_lossless {
+                    files::staged::check(&heritage.undo, me.disks, runs_here)?;
+                }
                 files::products::check(&heritage.undo, me, &incarnation.members)?;
                 if heritage.manifest.roster.is_none() {
                     files::given::check(&heritage.undo, me)?;
@@ -498,6 +503,8 @@ impl Host for Machine {
             self.check_others(&duty, heritage)?;
             if is_trusted {
                 duty.silent.clear();
+            } else {
+                files::check_restored(&duty, &heritage.undo)?;
             }
             let machines = self.term.warden.setting.job.machines;
             files::restorers::check(
@@ -638,6 +645,19 @@ impl Host for Machine {
         heritage.iter().for_each(renew_caches);
         heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
         heritage.iter().for_each(|it| files::tallies::remove_old(&it.undo));
+        let (members, manifest) = (&term.incarnation.members, heritage.as_ref().map(|it| &it.manifest));
+        let runs_here = |worker| {
+            manifest.and_then(|it| term.incarnation.likely_runner(worker, it, &setting.job))
+                == Some(term.me())
+        };
+        recorder.staged = files::staged::Staged::of(
+            heritage
+                .as_ref()
+                .map(|it| &it.undo)
+                .filter(|_| setting.variable(files::TRUST_VARIABLE).is_none()),
+            members.iter().any(|it| it.disks != disks),
+            runs_here,
+        );
         let (log, written) = heritage.map(|it| (it.undo, it.manifest.files)).unzip();
         let in_doubt = log.iter().flat_map(|it| locks::in_doubt(it, term.me(), &term.incarnation.members));
         complete(term.log(interval, in_doubt.collect()))?;

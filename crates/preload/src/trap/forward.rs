@@ -138,7 +138,8 @@ fn make_after(prepare: impl Fn(), worker: WorkerId, call: SystemCall) -> Option<
         prepare();
         let rpc = Forwarded::pack(call, call.descriptors().collect());
         let interrupts = || {
-            signals::is_signalled() || yields_to_pauses(call) && restart::REQUESTS.load(Relaxed) != requests
+            let yields = yields_to_pauses(call) || may_await_pipe(call);
+            signals::is_signalled() || yields && restart::REQUESTS.load(Relaxed) != requests
         };
         runtime::privately(|| Some((rpc.send(worker, interrupts)?, signals::is_restarted())))
     };
@@ -148,6 +149,8 @@ fn make_after(prepare: impl Fn(), worker: WorkerId, call: SystemCall) -> Option<
             runtime::holding_handlers(|| runtime::pause::forbidden(|| attempt(call, requests)))?;
         if result != Err(Errno::INTR) || !is_restarted || call.awaits_event() {
             return Some(result);
+        } else if may_await_pipe(call) {
+            runtime::pause::catch_up();
         }
     };
     if !yields_to_pauses(call) {
@@ -159,6 +162,13 @@ fn make_after(prepare: impl Fn(), worker: WorkerId, call: SystemCall) -> Option<
 /// No checkpoint can be taken during an RPC, so a request for a pause ends a wait for an event, and that is made again.
 fn yields_to_pauses(call: SystemCall) -> bool {
     restart::is_active() && call.awaits_event()
+}
+
+/// The same goes for a read that has got nothing yet. It is made again as after a handler with `SA_RESTART`.
+fn may_await_pipe(call: SystemCall) -> bool {
+    restart::is_active()
+        && [libc::SYS_read, libc::SYS_readv].contains(&call.number)
+        && call.arguments[0] as c_int > libc::STDERR_FILENO
 }
 
 fn raises_on_broken_pipe(call: SystemCall) -> bool {

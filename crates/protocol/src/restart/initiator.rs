@@ -556,8 +556,13 @@ impl<D: Driver> Initiator<'_, D> {
             self.term.say(Remark::KeepsOutput(kept));
         }
         let reason = Some(format!(
-            "{why}stopped at checkpoint {}; run the same command with --resume to go on{}",
+            "{why}stopped at checkpoint {}{}; run the same command with --resume to go on{}",
             self.manifest.cost.count,
+            if self.manifest.cost.count == 0 {
+                ", which is its start, so none of its work is saved"
+            } else {
+                ""
+            },
             if self.term.rules().empties_output { ", but send its output on with >>" } else { "" }
         ));
         self.term.change(|state| state.agreement.end(Ending { status: TERMINATED, reason }))

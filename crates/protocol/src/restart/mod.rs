@@ -9,7 +9,7 @@
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
 //! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
-//! `input`, and output that has not been shown.
+//! `input`, and output that has not been shown. The log tells what must still be there (`inventory`), and what was read before it was changed (`precedence`).
 //!
 //! The initiator and the member are long sequences of steps, so they are written as `async` functions, of which the
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
@@ -26,6 +26,7 @@ mod earlier;
 mod election;
 mod initiator;
 mod input;
+mod inventory;
 mod lapses;
 mod local_checkpoint;
 mod member;
@@ -34,6 +35,7 @@ mod outlet;
 mod output_file;
 mod packed;
 mod past;
+mod precedence;
 mod premises;
 mod ranking;
 mod reach;
@@ -66,12 +68,14 @@ pub use driver::{
 };
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
+pub use inventory::{Inventory, KeptFile};
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
 pub use outlet::{Outlet, Showing};
 pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
+pub use precedence::{FirstChange, first_changes};
 pub use premises::Premises;
 pub use ranking::Ranking;
 pub use reach::Reach;
@@ -87,4 +91,4 @@ pub use undo::{
     Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Process, Reading, Record, Seen,
     Taking, Traits, UndoLog, Version, Was, Wing,
 };
-pub use undo::{ChildsDeed, Trace};
+pub use undo::{ChildsDeed, RAN_A_CHILD, Trace};

@@ -70,6 +70,7 @@ fn leaves_marks(undo: &UndoLog) -> bool {
         matches!(
             record,
             Read(_)
+                | Staged(_)
                 | Looked(_)
                 | Polled(..)
                 | ManyReadings

@@ -18,6 +18,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+/// The text of the [`Record::Irreversible`] for a child that may not be run again.
+pub const RAN_A_CHILD: &str = "ran another program";
+
 /// Where a file is.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
@@ -459,6 +462,10 @@ pub enum Record {
     Drafting(OsString, Trace, SystemTime),
     /// That child has ended.
     Drafted(OsString),
+    /// A child is about to rename this directory, which a second run of it would need.
+    ChildMoves(Place),
+    /// A worker has read this from its machine's own disk before the checkpoint, and may do so again. It was still there then.
+    Staged(Box<Reading>),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -507,6 +514,7 @@ impl Record {
             Self::ManyReadings | Self::TooManyGuarded | Self::TooManyReadings(_) | Self::Given { .. } => None,
             Self::Forgetting(_) | Self::Asked(_) | Self::Awaited(_) | Self::MayBeKept(_) => None,
             Self::Advance(_) | Self::Overhung(_) | Self::Drafting(..) | Self::Drafted(_) => None,
+            Self::ChildMoves(_) | Self::Staged(_) => None,
             Self::Tentative(_, record) => record.place(),
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::Outlived(..) => None,

@@ -46,6 +46,7 @@ mod teams;
 mod tenure;
 mod tries;
 mod turns;
+mod undo_log;
 mod waiters;
 mod windows;
 mod witnesses;

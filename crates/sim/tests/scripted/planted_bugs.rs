@@ -44,6 +44,7 @@ use crate::spills::*;
 use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
+use crate::undo_log::*;
 use crate::windows::*;
 use crate::witnesses::*;
 
@@ -243,4 +244,7 @@ catches! {
     window_outlasts_barrier: WindowOutlastsBarrier by nor_a_barrier saying "wrong byte",
     window_outlasts_notice: WindowOutlastsNotice by but_not_once_another_node_has_published_there saying "wrong byte",
     window_store_untallied: WindowStoreUntallied by a_checkpoint_has_what_was_stored_in_windows,
+    late_reading: LateReadingIsJobsOwn by a_late_reading_counts_only_if_its_file_is_older_than_the_jobs_change saying "the wrong readings",
+    remade_directory: RemadeDirectoryIsOld by a_directory_that_the_job_has_had_to_make_again_is_lost saying "the wrong directories",
+    raced_taking: TakingsNeverRace by no_file_is_expected_under_a_name_for_which_two_threads_have_raced saying "the wrong files",
 }

@@ -15,6 +15,8 @@ pub enum Use {
     Runs,
     /// It fails if the name is taken.
     Makes,
+    /// It gives what is there a second name, which is the call's next.
+    Links,
     /// As `unlink` does.
     Removes,
     /// It moves what is there to the call's next name.
@@ -33,7 +35,7 @@ const PLAIN: Spot = (0, false);
 const AT: Spot = (1, true);
 
 /// The flags of an `open` are filled in from its arguments.
-const NAMES: [(i64, Spot, Use); 38] = [
+const NAMES: [(i64, Spot, Use); 40] = [
     (SYS_open, PLAIN, Use::Opens(0)),
     (SYS_openat, AT, Use::Opens(0)),
     (SYS_openat2, AT, Use::Opens(0)),
@@ -48,7 +50,9 @@ const NAMES: [(i64, Spot, Use); 38] = [
     (SYS_mknodat, AT, Use::Makes),
     (SYS_symlink, (1, false), Use::Makes),
     (SYS_symlinkat, (2, true), Use::Makes),
+    (SYS_link, PLAIN, Use::Links),
     (SYS_link, (1, false), Use::Makes),
+    (SYS_linkat, AT, Use::Links),
     (SYS_linkat, (3, true), Use::Makes),
     (SYS_unlink, PLAIN, Use::Removes),
     (SYS_unlinkat, AT, Use::Removes),
@@ -93,7 +97,7 @@ pub fn names(call: &Call) -> Result<Vec<(Name, Use)>, Errno> {
         };
         let follows = match how {
             Use::Opens(flags) => flags & O_NOFOLLOW == 0 && flags & (O_CREAT | O_EXCL) != O_CREAT | O_EXCL,
-            other => matches!(other, Use::Runs | Use::Looks),
+            other => matches!(other, Use::Runs | Use::Looks | Use::Links),
         };
         let (directory, path) =
             (if is_at { call.arguments[index - 1] as RawFd } else { AT_FDCWD }, call.path(index)?);

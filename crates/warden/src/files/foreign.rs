@@ -200,7 +200,9 @@ impl<'a> Judge<'a> {
                 return Ok(Ok(Proof::PowerCut));
             }
             // A file that is made anew has its length before its bytes.
-            let is_remade = |now: &[u8]| life.was_vacated && now.iter().all(|&it| it == 0);
+            let may_be_copy =
+                life.was_vacated || !life.birth.may_be(now.birth) || self.duty.wings.public(path) != path;
+            let is_remade = |now: &[u8]| may_be_copy && now.iter().all(|&it| it == 0);
             let explains = |page, then: &[u8], now: &[u8]| {
                 then == now || is_remade(now) || account.explain(page, then, now).is_some()
             };

@@ -1,7 +1,7 @@
 //! Files that the job has only read. Going back would read them again, so they must be as they were, wherever that is done.
 //!
 //! Why it is safe. A file passes only if it is known to hold the same bytes, by being untouched or by a hash of all of it, or
-//! if the job has changed it, or it is a child's [product](super::children). What a child changes later is not undone, so that
+//! if the job has changed it, and so it is [compared with what is restored](super::restored), or it is a child's [product](super::children). What a child changes later is not undone, so that
 //! is no excuse. It is compared where it was read, and where its reader is to run. Each link on the way to it is judged on its
 //! own too. Samples can only refuse: whatever passes has a [`Proof`].
 
@@ -49,11 +49,11 @@ pub(super) fn is_machines_own(path: &Path) -> bool {
     is_installed(path) || is_in_cache(path)
 }
 
-fn is_in_cache(path: &Path) -> bool {
+pub(super) fn is_in_cache(path: &Path) -> bool {
     path.iter().any(|part| CACHES.iter().any(|it| part == *it))
 }
 
-fn is_cached(reading: &Reading) -> bool {
+pub(super) fn is_cached(reading: &Reading) -> bool {
     is_in_cache(reading.target.as_ref()) || is_in_cache(reading.place.path())
 }
 
@@ -103,7 +103,9 @@ fn judge(
     }
     let status = match fs::metadata(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            let is_own = path.ancestors().any(|it| own.has_logged(it));
+            // The renaming of a directory logs all that is in it, so anything else was gone by then.
+            let is_own = path.ancestors().any(|it| own.has_logged(it))
+                && (!is_here || is_rerouted || own.children.is_product(path));
             return if is_own || is_own_way { Ok(Proof::Own) } else { Err(Fault::Changed) };
         }
         status => status?,
@@ -159,11 +161,12 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
         log.records().filter_map(|it| if let Record::Overhung(path) = it { Some(path) } else { None }),
     );
     let (mut judged, mut starts) = (BTreeSet::new(), Starts::new());
-    for reading in readings {
+    let undone = readings.len() - log.outstanding().filter(|it| matches!(it, Record::Read(_))).count();
+    for (index, reading) in readings.into_iter().enumerate() {
         let Reading { place, target, version, reader, .. } = reading;
         let is_here = place.disks.is_none_or(|disks| disks == me.disks);
-        let is_own = own.has_logged(target.as_ref())
-            || own.has_logged(place.path())
+        let is_own = own.will_put_back(target.as_ref())
+            || index < undone && own.has_logged(target.as_ref())
             || is_childs(&own, reading, is_here);
         let whole = version.whole.or(wholes.get(&key(reading)).copied());
         if is_own || !(is_here || runs_here(*reader)) || !judged.insert((place, key(reading), whole)) {

@@ -12,26 +12,54 @@ use std::path::{Component, Path, PathBuf};
 /// Linux follows no more.
 pub(super) const MAX_LINKS: usize = 40;
 
-/// The symbolic links that an absolute name leads through, each with what it says.
-pub fn links_of(path: &Path) -> Vec<(OsString, OsString)> {
-    fn walk(here: &mut PathBuf, path: &Path, links: &mut Vec<(OsString, OsString)>) {
+/// How an absolute name is resolved. What is missing on the way counts as a directory.
+#[derive(Default)]
+pub struct Way {
+    /// Each name that it passes or ends at, without links.
+    pub names: Vec<PathBuf>,
+    /// The symbolic links among those, each with what it says.
+    pub links: Vec<(OsString, OsString)>,
+    pub end: PathBuf,
+}
+
+impl Way {
+    pub fn of(path: &Path) -> Self {
+        let mut way = Self::default();
+        way.walk(path);
+        way
+    }
+
+    /// The same for a call that does not follow a link at the end.
+    pub fn to_name(path: &Path) -> Self {
+        let Some((folder, name)) = path.parent().zip(path.file_name()) else { return Self::of(path) };
+        let mut way = Self::of(folder);
+        way.end.push(name);
+        way.names.push(way.end.clone());
+        way
+    }
+
+    fn walk(&mut self, path: &Path) {
         for part in path.components() {
             match part {
-                Component::ParentDir => _ = here.pop(),
-                part => here.push(part),
+                Component::CurDir => continue,
+                Component::ParentDir => _ = self.end.pop(),
+                part => self.end.push(part),
             }
-            if links.len() < MAX_LINKS
-                && let Ok(text) = fs::read_link(&*here)
+            self.names.push(self.end.clone());
+            if self.links.len() < MAX_LINKS
+                && let Ok(text) = fs::read_link(&self.end)
             {
-                links.push((here.clone().into(), text.clone().into()));
-                here.pop();
-                walk(here, &text, links);
+                self.links.push((self.end.clone().into(), text.clone().into()));
+                self.end.pop();
+                self.walk(&text);
             }
         }
     }
-    let mut links = Vec::new();
-    walk(&mut PathBuf::new(), path, &mut links);
-    links
+}
+
+/// The symbolic links that an absolute name leads through, each with what it says.
+pub fn links_of(path: &Path) -> Vec<(OsString, OsString)> {
+    Way::of(path).links
 }
 
 /// Whether a link that had this text no longer leads to the same.
@@ -41,7 +69,13 @@ fn is_turned(link: &Path, text: &Path) -> bool {
         // The program has closed a directory on the way.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => false,
         // The folder itself may have been moved into the link's place.
-        Err(error) if error.kind() == ErrorKind::InvalidInput && !link.with_file_name(text).exists() => false,
+        Err(error)
+            if error.kind() == ErrorKind::InvalidInput
+                && link.is_dir()
+                && !link.with_file_name(text).exists() =>
+        {
+            false
+        }
         _ => !link
             .canonicalize()
             .is_ok_and(|now| link.with_file_name(text).canonicalize().is_ok_and(|then| now == then)),

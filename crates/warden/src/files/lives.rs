@@ -21,7 +21,7 @@ use std::time::{Duration, SystemTime};
 
 /// What the job has done to one file.
 pub struct Life<'a> {
-    birth: Birth,
+    pub birth: Birth,
     /// The last under which it has been seen.
     name: &'a Path,
     /// At the checkpoint, and what the log has of the bytes that it had then: each piece with its offset.

@@ -1,5 +1,6 @@
 //! What the job has looked for, measured or listed, compared with what is there now.
 
+use super::links::Way;
 use super::own::Own;
 use super::versions::stamp_of;
 use lockclock_protocol::restart::{Answer, Difference, Look, Past, Question, UndoLog};
@@ -45,12 +46,13 @@ pub fn is_alike(one: &Answer, other: &Answer) -> bool {
     }
 }
 
+fn way_of(path: &Path, question: Question) -> Way {
+    if question == Question::Name { Way::to_name(path) } else { Way::of(path) }
+}
+
 /// The name that the log would have for a change to this, which need not exist.
 pub fn without_links(path: &Path, question: Question) -> PathBuf {
-    let mut tops = path.ancestors().skip(usize::from(question == Question::Name));
-    let resolve =
-        |top: &Path| Some(top.canonicalize().ok()?.iter().chain(path.strip_prefix(top).ok()?).collect());
-    tops.find_map(resolve).unwrap_or(path.into())
+    way_of(path, question).end
 }
 
 /// What is in a directory, as in [`Answer::Entries`].
@@ -95,12 +97,20 @@ fn compare(own: &Own, look: &Look, changed: &BTreeSet<&Path>, disks: u64) -> Opt
     let (path, target) = (look.place.path(), Path::new(&look.target));
     // Machines may have files of their own under one name, but a new one shows that the other machine shares it.
     let is_here = look.place.disks.is_none_or(|its| its == disks);
+    // The job had taken away a name on the way, or turned a link there, and going back has undone that.
+    let is_rerouted = || {
+        let way = way_of(path, look.question);
+        let is_own = |it: &PathBuf| changed.contains(&**it) && own.has_vacated(it);
+        // A listing of a directory that the job has renamed or made again may still have another program's entries.
+        !(matches!(look.answer, Answer::Entries(_)) && way.end == target) && way.names.iter().any(is_own)
+    };
     let is_others = |target: &Path, now: Option<&Metadata>| {
         (is_here || now.is_some_and(|it| stamp_of(it).1 > look.seen.time))
             && !changed.contains(target)
             && !own.has_taken_folder_of(target)
             && !now.is_some_and(|it| it.is_file() && own.has_linked(it))
             && !path.ancestors().any(|it| own.has_logged(it) && it.is_symlink())
+            && !is_rerouted()
     };
     if let Answer::Entries(then) = &look.answer {
         let now = list(path).ok()?;

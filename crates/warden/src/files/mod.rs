@@ -1,7 +1,8 @@
 //! The job's own files: putting them back as they were at a checkpoint, and keeping them on disk with it.
 //!
 //! Before a worker changes anything, its warden's `recorder` notes what was there, and every member keeps that record.
-//! To go back, a `survey` gives each file to one machine, which makes its `checks` and only then does the `undoing`.
+//! To go back, a `survey` gives each file to one machine, which makes its `checks`, proves its `plan` and what that has `restored`,
+//! and only then does the `undoing`.
 
 mod aliases;
 mod aside;
@@ -26,15 +27,18 @@ mod names;
 mod own;
 mod owners;
 mod pages;
+mod plan;
 pub mod premises;
 pub mod products;
 mod recorder;
+mod restored;
 pub mod restorers;
 mod room;
 pub mod sections;
 pub mod sight;
 pub mod silence;
 pub mod slips;
+pub mod staged;
 pub mod stash;
 mod survey;
 pub mod takings;
@@ -57,7 +61,9 @@ pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
 pub use inputs::{check_inputs, to_be_remade};
 pub use links::check_links;
 pub use names::{is_local, resolve};
+pub use plan::{check_nothing_is_taken, check_plan};
 pub use recorder::Recorder;
+pub use restored::check_restored;
 pub use survey::{Duty, STARTED, Survey};
 pub use undoing::{Undoing, copies, remove_lock_file};
 pub use users::Users;

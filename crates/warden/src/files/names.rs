@@ -75,7 +75,8 @@ pub fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
         if path.ends_with("..") {
             return path.canonicalize().ok();
         }
-        let mut parent = path.parent()?.canonicalize().ok()?;
+        // With the dot, a file in the place of a directory fails as a missing one does.
+        let mut parent = path.parent()?.join(".").canonicalize().ok()?;
         // By `/proc/self` the process means itself, and not its warden.
         if parent.starts_with(format!("/proc/{}", std::process::id())) {
             parent = parent.ends_with("fd").then(|| format!("/proc/{pid}/fd").into())?;

@@ -1,7 +1,7 @@
 //! What the job itself, or a child of it, has changed since the checkpoint.
 
 use super::children::Children;
-use lockclock_protocol::restart::{Record, UndoLog, Was};
+use lockclock_protocol::restart::{Place, Record, UndoLog, Was};
 use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
@@ -9,24 +9,39 @@ use std::path::Path;
 
 pub struct Own<'a> {
     names: BTreeSet<&'a Path>,
+    /// Those that it has removed or renamed, and those that have yet to be put back.
+    vacated: BTreeSet<&'a Path>,
+    outstanding: BTreeSet<&'a Path>,
     inodes: BTreeSet<u64>,
     pub children: Children<'a>,
 }
 
 impl<'a> Own<'a> {
     pub fn of(log: &'a UndoLog) -> Self {
-        let (mut names, mut inodes) = (BTreeSet::new(), BTreeSet::new());
+        let (mut names, mut vacated, mut inodes) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for record in log.records() {
             if let Record::Name(place, was) = record {
                 names.insert(place.path());
                 inodes.extend(if let Was::File(_, traits) = was { Some(traits.inode) } else { None });
+            } else if let Record::Vacated { place, .. } = record {
+                vacated.insert(place.path());
             }
         }
-        Self { names, inodes, children: Children::of(log.records()) }
+        let outstanding = log.earliest().into_keys().map(Place::path).collect();
+        Self { names, vacated, outstanding, inodes, children: Children::of(log.records()) }
     }
 
     pub fn has_logged(&self, path: &Path) -> bool {
         self.names.contains(path)
+    }
+
+    pub fn has_vacated(&self, path: &Path) -> bool {
+        self.vacated.contains(path)
+    }
+
+    /// Whether it has changed this name since it last went back.
+    pub fn will_put_back(&self, path: &Path) -> bool {
+        self.outstanding.contains(path)
     }
 
     /// Whether it may have put there what now has this name, or have taken away what the job had found there.

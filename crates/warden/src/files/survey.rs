@@ -104,6 +104,11 @@ impl Duty {
         names
     }
 
+    /// Its names as the log has them, with their disks. It must not have entered any wing.
+    pub(super) fn places(&self) -> BTreeSet<&Place> {
+        self.records.iter().filter_map(Record::place).collect()
+    }
+
     /// The names that it is to put back.
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.earliest().into_keys()

@@ -27,6 +27,18 @@ type Hash = [u8; 32];
 /// So many of a file's first bytes, which are whole pieces, and their hash.
 pub type Start = (u64, Hash);
 
+/// Gives a file's bytes, as it is or as it was.
+pub trait Source {
+    /// Fails if it ends before the buffer does.
+    fn fill(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+}
+
+impl Source for File {
+    fn fill(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+}
+
 /// What is known of a file for as long as its length and its time of change stay the same.
 #[derive(Clone, Copy)]
 struct Known {
@@ -79,15 +91,16 @@ fn look_at(path: &Path) -> io::Result<(Metadata, Known)> {
         return Err(ErrorKind::InvalidInput.into());
     }
     // Only opening a file on a server is sure to show what another machine has written.
-    let status = File::open(path)?.metadata()?;
+    let file = File::open(path)?;
+    let status = file.metadata()?;
     let (state, last) = (state_of(&status), known().get(&(status.dev(), status.ino())).copied());
     if let Some(found) = last.filter(|it| it.state == state) {
         return Ok((status, found));
     }
     // If another byte has changed too, the old pieces' hash can only make the file fail.
-    let grown =
-        last.filter(|it| it.state.0 < state.0 && sample(path, it.state.0).is_ok_and(|now| now == it.samples));
-    let samples = sample(path, state.0)?;
+    let grown = last
+        .filter(|it| it.state.0 < state.0 && sample(&file, it.state.0).is_ok_and(|now| now == it.samples));
+    let samples = sample(&file, state.0)?;
     let found = Known {
         state,
         samples,
@@ -168,15 +181,15 @@ pub fn hash_more(path: &Path) -> Option<Version> {
 }
 
 fn advance(path: &Path, found: &mut Known) -> io::Result<()> {
-    found.whole = extend(path, &mut found.start, found.state.0)?;
+    found.whole = extend(&File::open(path)?, &mut found.start, found.state.0)?;
     Ok(())
 }
 
 /// Takes the hash of a file's first bytes one piece further. Gives that of all up to `end`, if less than a piece was left.
-fn extend(path: &Path, start: &mut Start, end: u64) -> io::Result<Option<Hash>> {
+fn extend(file: &impl Source, start: &mut Start, end: u64) -> io::Result<Option<Hash>> {
     let (mut bytes, length) = (start.1.to_vec(), PIECE_BYTES.min(end - start.0));
     bytes.resize(size_of::<Hash>() + length as usize, 0);
-    File::open(path)?.read_exact_at(&mut bytes[size_of::<Hash>()..], start.0)?;
+    file.fill(start.0, &mut bytes[size_of::<Hash>()..])?;
     if length < PIECE_BYTES {
         return Ok(Some(fingerprint(&bytes)));
     }
@@ -185,11 +198,11 @@ fn extend(path: &Path, start: &mut Start, end: u64) -> io::Result<Option<Hash>> 
 }
 
 /// A hash of pieces from all over a file's first bytes.
-fn sample(path: &Path, length: u64) -> io::Result<Hash> {
-    let (file, mut bytes, last) = (File::open(path)?, Vec::new(), length.saturating_sub(SAMPLE_BYTES));
+fn sample(file: &impl Source, length: u64) -> io::Result<Hash> {
+    let (mut bytes, last) = (Vec::new(), length.saturating_sub(SAMPLE_BYTES));
     let mut piece = vec![0; SAMPLE_BYTES.min(length) as usize];
     for offset in (0..last).step_by((last / SAMPLES).max(SAMPLE_BYTES) as usize).chain([last]) {
-        file.read_exact_at(&mut piece, offset)?;
+        file.fill(offset, &mut piece)?;
         bytes.extend(&piece);
     }
     Ok(fingerprint(&bytes))
@@ -203,7 +216,12 @@ pub fn begins_with(path: &Path, version: &Version) -> io::Result<Option<bool>> {
 
 /// The same, from a `start` that has been worked out for the file as it is now, and that this takes further.
 pub fn goes_on_with(path: &Path, version: &Version, start: &mut Start) -> io::Result<Option<bool>> {
-    let is_alike = sample(path, version.length)? == version.samples;
+    has_bytes_of(&File::open(path)?, version, start)
+}
+
+/// The same for any bytes.
+pub fn has_bytes_of(file: &impl Source, version: &Version, start: &mut Start) -> io::Result<Option<bool>> {
+    let is_alike = sample(file, version.length)? == version.samples;
     if !is_alike || version.length <= SMALL_BYTES {
         return Ok(Some(is_alike));
     }
@@ -212,7 +230,7 @@ pub fn goes_on_with(path: &Path, version: &Version, start: &mut Start) -> io::Re
         *start = Start::default();
     }
     loop {
-        if let Some(now) = extend(path, start, version.length)? {
+        if let Some(now) = extend(file, start, version.length)? {
             return Ok(Some(now == whole));
         }
     }

@@ -417,7 +417,8 @@ impl Watcher<'_> {
                     changes.extend(path.map(|it| (ChildsDeed::Alters, it)));
                     continue;
                 }
-                Use::Runs => libc::O_RDONLY,
+                // The new name is set aside, so a second run needs the old one.
+                Use::Runs | Use::Links => libc::O_RDONLY,
                 Use::Opens(flags) => flags,
                 Use::Makes => libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL,
                 Use::Removes | Use::Moves => libc::O_WRONLY | libc::O_TRUNC,
@@ -449,13 +450,11 @@ impl Watcher<'_> {
             let (from, deed, to) = (from.clone(), *deed, to.clone());
             let parts = below(&from);
             // A second run would need what is moved to be where it was.
-            for path in
-                parts.iter().map(|it| from.join(it)).chain([from.clone()]).filter(|it| !it.is_symlink())
-            {
-                self.note_read(
-                    thread,
-                    &Name { directory: libc::AT_FDCWD, path: path.into(), follows: false },
-                )?;
+            for path in parts.iter().map(|it| from.join(it)).chain([from.clone()]) {
+                if !self.recorder().note_childs_move(&path) {
+                    let name = Name { directory: libc::AT_FDCWD, path: path.into(), follows: false };
+                    self.note_read(thread, &name)?;
+                }
             }
             changes.extend(
                 parts.iter().flat_map(|it| [(ChildsDeed::Replaces, from.join(it)), (deed, to.join(it))]),

@@ -8,7 +8,7 @@ int main(void) {
     int ends[2];
     await("take");
     /* An open pipe puts checkpoints off. */
-    NEED(!pipe(ends));
+    NEED(!pipe(ends) && !close(ends[1]));
     for (int i = 0; i < FOLDERS; i++) sprintf(path, "queue/%d/task", i), unlink(path);
     fputs("taken\n", stderr);
     await("finish");

@@ -9,7 +9,7 @@ int main(void) {
     await("first");
     /* An open pipe puts further checkpoints off. */
     int ends[2], found = 0;
-    NEED(!pipe(ends));
+    NEED(!pipe(ends) && !close(ends[1]));
     DIR *queue = opendir("queue");
     for (struct dirent *entry; (entry = readdir(queue));) found += entry->d_ino == task.st_ino;
     NEED(!unlink("queue/task"));

@@ -2,6 +2,7 @@
 
 use super::event_loops::{End, Interests};
 use super::file_locks::Locks;
+use super::pipes::Pipe;
 use super::proofs::{KnownCopies, Proof};
 use super::removed::Removed;
 use super::spooled::{self, Spooled};
@@ -63,6 +64,9 @@ enum Source {
     Epoll(Interests),
     /// A socket whose other end is this process's too.
     Pair(End),
+    /// The first end of a pipe whose other end is this process's too, and that other end.
+    Pipe(Pipe),
+    OtherEnd,
     /// The first of `main`'s descriptors of the job's output, if that is a spool.
     Spool(Spooled),
     /// The spool as the program has opened it by name, with its own flags and offset.
@@ -124,6 +128,23 @@ fn of_event_loop(number: RawFd, name: &str, status: &Stat, files: &[(RawFd, Stat
     }
     let end = End::capture(borrow(number), status.st_ino)?;
     files.iter().any(|it| identity(&it.1) == (status.st_dev, end.peer)).then_some(Source::Pair(end))
+}
+
+/// For a pipe that the process has made and has both ends of, among its `files`.
+fn of_pipe(number: RawFd, name: &str, status: &Stat, files: &[(RawFd, Stat)]) -> Option<Source> {
+    let is_given =
+        || inherited::streams().iter().chain(&inherited::extras()).any(|it| it.1 == identity(status));
+    if !name.starts_with("pipe:") || is_given() {
+        return None;
+    }
+    let mut firsts = Vec::new();
+    for &(other, _) in files.iter().filter(|it| identity(&it.1) == identity(status)) {
+        if !firsts.iter().any(|&first| share_offset(first, other)) {
+            firsts.push(other);
+        }
+    }
+    // A pipe that is no such one has been refused at its first descriptor.
+    if number == firsts[0] { Pipe::capture(&firsts).map(Source::Pipe) } else { Some(Source::OtherEnd) }
 }
 
 impl Descriptors {
@@ -196,7 +217,8 @@ impl Descriptors {
                         .ok_or(format!("has {name} open"))?
                 }
                 _ if !is_mappings(number)
-                    && let Some(source) = of_event_loop(number, &name, &status, &files) =>
+                    && let Some(source) = of_event_loop(number, &name, &status, &files)
+                        .or_else(|| of_pipe(number, &name, &status, &files)) =>
                 {
                     twin.map_or(source, Source::SameAs)
                 }
@@ -241,8 +263,9 @@ impl Descriptors {
             };
             kept.push((number, fcntl_getfd(borrow(number)).unwrap_or(FdFlags::empty()), source, locks));
         }
-        let sockets = kept.iter().filter(|it| matches!(it.2, Source::Pair(_))).count();
-        let spare = SPARE + inherited::extras().len() + sockets;
+        let ends =
+            kept.iter().filter(|it| matches!(it.2, Source::Pair(_) | Source::Pipe(_) | Source::OtherEnd));
+        let spare = SPARE + inherited::extras().len() + ends.count();
         if (files.len() + spare) as u64 > limit_of_a_copy() {
             return Err(format!("has fewer than {spare} descriptors to spare under `ulimit -Hn`"));
         }
@@ -287,6 +310,7 @@ impl Descriptors {
         // The program's standard error may not be open yet.
         let complain = |why: String| (rustix::stdio::dup2_stderr(&streams[2]), io::Error::other(why)).1;
         let (mut renumbered, mut copies, mut other_ends) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut pipe_ends = BTreeMap::new();
         for (number, flags, source, _) in &self.0 {
             let is_given = || inherited::extras().iter().any(|it| it.0 == *number);
             // Even an unused one may have been read, through `/dev/fd`.
@@ -375,6 +399,14 @@ impl Descriptors {
                     let socket = other_ends.remove(&end.inode).expect("it has been made");
                     end.shape(socket.as_fd()).map(|()| socket)?
                 }
+                Source::Pipe(pipe) => {
+                    let explain = |error| complain(format!("a pipe cannot be made again: {error}"));
+                    for (number, end) in pipe.ends.into_iter().zip(pipe.restore().map_err(explain)?) {
+                        pipe_ends.insert(number, aside(end.as_fd())?);
+                    }
+                    pipe_ends.remove(number).expect("it is one of them")
+                }
+                Source::OtherEnd => pipe_ends.remove(number).expect("the first end has a lower number"),
                 Source::Removed(removed) | Source::Scripts(removed) => {
                     let explain = |error| complain(format!("a temporary file cannot be made again: {error}"));
                     aside(removed.restore().map_err(explain)?.as_fd())?

@@ -281,6 +281,7 @@ pub mod descriptors;
 mod event_loops;
 mod file_locks;
 mod kernel_state;
+mod pipes;
 mod proofs;
 pub mod rank;
 mod registrations;

@@ -8,7 +8,7 @@
 //! later incarnation begins from the last checkpoint. That record is forgotten only by the commit of a later cut.
 
 use super::{Initiator, MAX_HELD_OUTPUT};
-use crate::restart::{Driver, HAS_ENDED, IS_TOO_LARGE, Order, Over, Remark, State};
+use crate::restart::{Driver, HAS_ENDED, IS_TOO_LARGE, Order, Over, RAN_A_CHILD, Remark, State, UndoLog};
 
 /// So many attempts at a checkpoint must have failed in a row. Much that is in the way of one is soon gone.
 const FAILURES_TO_GIVE_UP: u32 = 2;
@@ -105,7 +105,11 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Tells the user of what is in the way of a checkpoint: of each thing once, or in such a job only of the first.
-    pub(super) fn warn(&mut self, obstacle: String) {
+    pub(super) fn warn(&mut self, mut obstacle: String) {
+        let has_child = |log: &UndoLog| log.irreversible() == Some(RAN_A_CHILD);
+        if self.term.change(|state| state.heritage.iter().any(|it| has_child(&it.undo))).is_ok_and(|it| it) {
+            obstacle += " (if its children may be run twice, --rerun-children lets it go back meanwhile)";
+        }
         if self.term.rules().is_best_effort {
             if self.warnings.is_empty() {
                 self.term.say(Remark::Unprotected(&obstacle));

@@ -4,9 +4,10 @@ use super::Recorder;
 use crate::files::children::trace_of;
 use crate::files::{resolve, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{ChildsDeed, Record, Trace};
+use lockclock_protocol::restart::{ChildsDeed, Place, Record, Trace};
 use lockclock_sys::warden::{Change, Name, is_installed, is_systems};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -52,6 +53,23 @@ impl Recorder {
         let spent = is_installed(&target).then(|| std::mem::replace(&mut self.promptly_hashed, u64::MAX));
         self.note_read(parent, thread, name, &target);
         self.promptly_hashed = spent.unwrap_or(self.promptly_hashed);
+    }
+
+    /// For what a child is about to rename, if that is a directory or a symbolic link. Tells whether it is. A file counts as read.
+    pub fn note_childs_move(&mut self, path: &Path) -> bool {
+        let text = std::fs::read_link(path).ok();
+        if text.is_none() && !path.is_dir() {
+            return false;
+        } else if !self.has_given_up && !self.children.products.contains_key(path) && self.count_reading() {
+            let disks = self.place_of(path.parent().unwrap_or(path)).disks;
+            let (place, seen) = (Place { disks, path: path.into() }, self.seen_now());
+            self.send_soon(match text {
+                Some(text) => Record::Link(place, text.into(), seen),
+                None => Record::ChildMoves(place),
+            });
+            self.expose();
+        }
+        true
     }
 
     /// For a call of a `child`'s family, which has these `names`.
@@ -145,9 +163,18 @@ impl Recorder {
     /// Asks for a checkpoint if the job has read or written what a child may change, since going back would find that changed.
     fn note_exposure(&mut self, path: &Path) {
         let is_input = self.read.contains_key(path) && !self.children.products.contains_key(path);
-        if (is_input || self.known.contains_key(path))
-            && !std::mem::replace(&mut self.children.is_exposed, true)
-        {
+        // A directory comes just before what is in it.
+        let next = self.known.range::<Path, _>((Bound::Included(path), Bound::Unbounded)).next();
+        let is_written = next.is_some_and(|(it, _)| {
+            it == path || it.starts_with(path) && !self.children.products.contains_key(path)
+        });
+        if is_input || is_written {
+            self.expose();
+        }
+    }
+
+    fn expose(&mut self) {
+        if !std::mem::replace(&mut self.children.is_exposed, true) {
             self.records.push(Record::Exposed);
         }
     }

@@ -15,11 +15,14 @@ use contents::PIECE_BYTES;
 use super::drafts::{self, Drafts};
 use super::locks::Locks;
 use super::names::{is_posix, place_of, resolve};
+use super::staged::Staged;
 use super::stash::Stashes;
 use super::uncopied::Roll;
 use super::{caches, sight};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Birth, CheckpointId, Place, Reading, Record, Version};
+use lockclock_protocol::restart::{
+    Attempt, Birth, CheckpointId, Place, RAN_A_CHILD, Reading, Record, Version,
+};
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name};
 use rustix::fs::{fstat, tell};
@@ -61,6 +64,7 @@ pub struct Recorder {
     /// As [`to_be_remade`](super::to_be_remade) has given them.
     pub to_be_remade: BTreeMap<PathBuf, Version>,
     pub drafts: Drafts,
+    pub staged: Staged,
     /// Why the job must stop: it is about to use one of either as it is.
     pub objection: Option<String>,
     /// How many have counted against [`readings::MAX_READ`].
@@ -149,6 +153,8 @@ impl Recorder {
         let to_be_remade = std::mem::take(&mut self.to_be_remade);
         let (drafts, (locks, mut records)) = (std::mem::take(&mut self.drafts), self.locks.next());
         records.extend(drafts.records());
+        let mut staged = std::mem::take(&mut self.staged);
+        records.extend(staged.next(std::mem::take(&mut self.read), self.seen_now()));
         *self = Self {
             locks,
             records,
@@ -156,6 +162,7 @@ impl Recorder {
             sections,
             to_be_remade,
             drafts,
+            staged,
             ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
         };
         self.stashes.data = data;
@@ -293,9 +300,9 @@ impl Recorder {
     pub fn flush_readings(&mut self) -> Vec<Record> {
         if !self.records.is_empty() || self.unsent_since.is_some() {
             self.unsent_since = None;
-            self.send_unsent();
-            // A look that precedes a change in the log is known not to have seen that.
-            self.records.splice(..0, self.looks.take());
+            self.advanced = 0;
+            // A look or a reading that precedes a change in the log is known not to have seen that.
+            self.records.splice(..0, self.looks.take().into_iter().chain(self.unsent.drain(..)));
         }
         std::mem::take(&mut self.records)
     }
@@ -372,7 +379,7 @@ impl Recorder {
                 any(&name).iter().for_each(|path| self.note_mapping(worker, path, end))
             }
             Change::Irreversible(what) => self.give_up(what),
-            Change::Spawn if !self.reruns_children => self.give_up("ran another program".into()),
+            Change::Spawn if !self.reruns_children => self.give_up(RAN_A_CHILD.into()),
             Change::Spawn => {
                 self.lacks_names_since.get_or_insert_with(SystemTime::now);
                 self.records
@@ -415,7 +422,8 @@ impl Recorder {
                 .for_each(|path| self.save_name(path)),
             Change::Link(from, to) => any(&to).iter().for_each(|to| self.save_link(any(&from), to)),
             Change::Move(from, to) => {
-                existing(&from).zip(any(&to)).iter().for_each(|(from, to)| self.save_move(from, to))
+                let names = existing(&from).zip(any(&to)).filter(|(from, to)| from != to);
+                names.iter().for_each(|(from, to)| self.save_move(from, to))
             }
         }
     }

@@ -135,7 +135,7 @@ impl Recorder {
         self.readings <= MAX_READ
     }
 
-    fn seen_now(&self) -> Seen {
+    pub(super) fn seen_now(&self) -> Seen {
         Seen { disks: self.disks, time: SystemTime::now() }
     }
 
@@ -195,6 +195,9 @@ impl Recorder {
                 "{} has changed since the program read it before going back, and no child has made it again",
                 path.display()
             ));
+            return;
+        } else if let Some(why) = self.staged.objection(&path, reader, self.disks) {
+            self.objection = Some(why);
             return;
         } else if self.is_jobs(target) || is_systems(target) || self.has_given_up {
             return;
