@@ -1,0 +1,1 @@
+../../../harness/four_threads_steps.c
