@@ -627,9 +627,12 @@ impl Host for Machine {
     }
 
     fn remove_void_stashes(&mut self) -> Result<(), Over> {
-        self.term
-            .with(|state| std::mem::take(&mut state.void_stashes))
-            .map(|void| files::stash::remove(&void))
+        let mut void = Vec::from_iter(self.term.with(|state| std::mem::take(&mut state.void_stashes))?);
+        // Each member begins at another, and finds most of the rest gone.
+        let first = void.len() * self.term.place() / self.term.incarnation.members.len();
+        void.rotate_left(first);
+        files::stash::remove(&void);
+        Ok(())
     }
 
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {

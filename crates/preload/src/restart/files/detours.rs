@@ -13,6 +13,7 @@ use lockclock::runtime;
 use lockclock_sys::warden::{Change, FromWorker, Name, ToWorker};
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, Stat, fcntl_getfl, statat};
 use rustix::io::Errno;
+use rustix::process::geteuid;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -38,6 +39,8 @@ enum Fence {
     Inode,
     /// Its name is taken, so the warden is likely to answer it.
     Refusal,
+    /// It opens a file that is there, and does so without `O_CREAT`, since going back may remove that. It is cut in a second step.
+    Opening,
     Nothing,
 }
 
@@ -55,6 +58,17 @@ impl Detour {
     /// To be called before the change is announced. `number` gives one that no other call has.
     pub(super) fn of(change: &Change, number: impl FnOnce() -> u64) -> Self {
         let Some((name, found, is_new)) = subject(change) else { return Self::default() };
+        if name.follows && !is_new && !matches!(change, Change::Mode(_)) {
+            // This only opens what is there. Linux may refuse `O_CREAT` on any but the user's own file, and must then be asked.
+            let is_own =
+                FileType::from_raw_mode(found.st_mode).is_file() && found.st_uid == geteuid().as_raw();
+            return Self {
+                way: None,
+                fence: if is_own { Fence::Opening } else { Fence::Way },
+                number: 0,
+                is_unfenced: false.into(),
+            };
+        }
         let way = way_to(name, &found);
         let fence = match (&way, change) {
             (Some((_, true)), _) => Fence::Way,
@@ -87,6 +101,7 @@ impl Detour {
             || [SYS_utimensat, SYS_futimesat].contains(&call.number) && call.arguments[1] == 0;
         let outcome = match &self.fence {
             Fence::Way | Fence::Nothing => return None,
+            Fence::Opening => return open_without_making(call),
             Fence::Refusal => None,
             Fence::Gate(gate) => changed_name(call).and_then(|it| gates::make(call, it, gate, self.number)),
             Fence::Inode if is_by_descriptor => Some(call.make_raw()),
@@ -111,6 +126,14 @@ impl Drop for Detour {
     }
 }
 
+/// Nothing, if the file has gone. The lease is then looked at again, since going back may be the reason.
+fn open_without_making(call: SystemCall) -> Emulated {
+    let index = [SYS_open, SYS_openat].iter().position(|&it| it == call.number)? + 1;
+    // SAFETY: flags are only a number.
+    let outcome = unsafe { call.with(index, call.arguments[index] & !(O_CREAT as usize)) }.make_raw();
+    if outcome == Err(Errno::NOENT) { (hold_lease(), None).1 } else { Some(outcome) }
+}
+
 pub(super) fn before_checkpoint() {
     WAYS.with(BTreeMap::clear);
     GATES.with(BTreeMap::clear);
@@ -127,8 +150,6 @@ fn subject(change: &Change) -> Option<(&Name, Stat, bool)> {
     let (start, path) =
         (if name.directory < 0 { CWD } else { borrow(name.directory) }, Path::new(&name.path));
     match statat(start, path, if name.follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW }) {
-        // This only opens what is there. It is cut in a second step.
-        Ok(_) if name.follows && !matches!(change, Mode(_)) => None,
         Ok(it) => Some((name, it, false)),
         Err(_) => Some((name, statat(start, path.parent()?.join("."), AtFlags::empty()).ok()?, true)),
     }
