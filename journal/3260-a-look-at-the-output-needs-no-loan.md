@@ -14,4 +14,4 @@ One rule covers `ftell`, `fstat` and NumPy's seek back to where it is: a call th
 
 While a job is barred its output flows, so bytes could be counted as held and then found in the file too. There the warden has all shown first, which costs such a job nothing.
 
-**Cost.** A round of the wardens for each `ftell`. After a loan has ended, `fstat` gives the right length but the spool's inode, as it does before the first.
+**Cost.** A round of the wardens for each `ftell` took 1,065 µs on a crowded machine, where the loan had taken 16. So the warden remembers its last answer, and adds what the spool has gained while the file is unchanged. That takes about 100 µs there. With `2>&1`, or while the job is barred, each still takes a round. After a loan has ended, `fstat` gives the right length but the spool's inode, as it does before the first.

@@ -199,7 +199,7 @@ pub enum FromWorker {
 }
 
 /// Where the job's output stands in its file.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
     /// Of the command's descriptor.
     pub offset: u64,

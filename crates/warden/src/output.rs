@@ -2,7 +2,7 @@
 
 use super::keepers::{lacks, own_file};
 use super::logging::record;
-use super::run::Phase;
+use super::run::{Measured, Phase};
 use super::state::Term;
 use super::streams::Streams;
 use lockclock_launch::terminal::say;
@@ -68,6 +68,7 @@ pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Ov
     if gather(term, worker, Occasion::Look)?.is_none() {
         return answer(ToWorker::Gathered(None));
     }
+    term.with(|state| state.run.nodes.measured = None)?;
     record(term, |_| {
         vec![Record::Irreversible("did more than append to the file that takes its output".into())]
     })?;
@@ -77,15 +78,33 @@ pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Ov
 
 /// Tells a worker what it would find in that file if it were lent. Nothing is shown for that, so the job can still go back.
 pub fn measure(term: &Term, worker: WorkerId) -> Result<ToWorker, Over> {
-    let Some(file) = file_to_lend(term) else { return Ok(ToWorker::Gathered(Some(0))) };
-    let look = |occasion| {
-        let Some(held) = gather(term, worker, occasion)? else { return Ok(ToWorker::Gathered(None)) };
-        Ok(extent_with(file, held).map_or(ToWorker::Gathered(Some(0)), ToWorker::Measured))
-    };
-    let answer = look(Occasion::Measure)?;
-    // Output flows while the job is barred, so what was counted as held may have been in the file too.
-    let is_barred = term.with(|it| it.logic.heritage.iter().any(|it| it.undo.irreversible().is_some()))?;
-    if is_barred && matches!(answer, ToWorker::Measured(_)) { look(Occasion::Look) } else { Ok(answer) }
+    let (refusal, again) = (ToWorker::Gathered(Some(0)), ToWorker::Gathered(None));
+    let Some(file) = file_to_lend(term) else { return Ok(refusal) };
+    let (spool, last) =
+        term.with(|state| (state.run.nodes.spool.clone(), state.run.nodes.measured.take()))?;
+    let sight = || Some((extent_with(file, 0).ok()?, fstat(spool.as_ref()?).ok()?.st_size as u64));
+    let is_barred = || term.with(|it| it.logic.heritage.iter().any(|it| it.undo.irreversible().is_some()));
+    // A round of the wardens is needless while the file stays as it was, and all that is held comes by way of this spool.
+    let before = sight().filter(|_| !term.warden.setting.ends.is_one_place);
+    let known = before.zip(last).filter(|((now, _), last)| *now == last.file);
+    let held =
+        match known.and_then(|((_, spooled), last)| Some(last.held + spooled.checked_sub(last.spooled)?)) {
+            Some(held) => Some(held),
+            None => gather(term, worker, Occasion::Measure)?,
+        };
+    let Some(held) = held else { return Ok(again) };
+    let Ok(extent) = extent_with(file, held) else { return Ok(refusal) };
+    let is_steady = sight() == before;
+    // Output flows while the job is barred, and after a commit. What was counted as held may then be in the file too.
+    if is_barred()? {
+        let Some(held) = gather(term, worker, Occasion::Look)? else { return Ok(again) };
+        return Ok(extent_with(file, held).map_or(refusal, ToWorker::Measured));
+    } else if known.is_some() && !is_steady {
+        return Ok(again);
+    }
+    let measured = before.filter(|_| is_steady).map(|(file, spooled)| Measured { held, file, spooled });
+    term.with(|state| state.run.nodes.measured = measured)?;
+    Ok(ToWorker::Measured(extent))
 }
 
 fn extent_with(file: BorrowedFd, held: u64) -> rustix::io::Result<Extent> {

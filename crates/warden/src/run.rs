@@ -9,7 +9,7 @@ use lockclock_launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Past, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
-use lockclock_sys::warden::{self, Preparation, Standing, Suspicion, ToWorker, encode};
+use lockclock_sys::warden::{self, Extent, Preparation, Standing, Suspicion, ToWorker, encode};
 use lockclock_sys::watcher::{Call, Listener};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -82,8 +82,18 @@ pub struct NodeState {
     /// The head has made the last change to the output that it was asked for.
     pub is_rewritten: bool,
     pub spool: Option<Arc<Spool>>,
+    /// The last answer to a worker that has asked where the output stands.
+    pub measured: Option<Measured>,
     pub is_gone: bool,
     pub supervisor: Option<Sender<Event>>,
+}
+
+/// How much output was held, when its file and the spool were like this.
+#[derive(Clone, Copy)]
+pub struct Measured {
+    pub held: u64,
+    pub file: Extent,
+    pub spooled: u64,
 }
 
 /// What a worker is doing.

@@ -11,7 +11,7 @@ use rustix::fs::{self, AtFlags, Mode, OFlags};
 use rustix::process::{Resource, geteuid, getpid, getrlimit};
 use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 
 /// Less code is scanned in about 50 ms.
@@ -77,11 +77,12 @@ fn write(folder: &OwnedFd, name: &str, entry: &Entry) -> io::Result<()> {
     bytes.extend(hash_of((name, &bytes[..])).to_le_bytes());
     let (draft, flags) =
         (format!("{name}.{}", getpid().as_raw_pid()), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
-    let written = File::from(fs::openat(folder, &draft, flags | OFlags::TRUNC, Mode::RUSR | Mode::WUSR)?)
-        .write_all(&bytes);
+    let file = fs::openat(folder, &draft, flags | OFlags::TRUNC, Mode::RUSR | Mode::WUSR)?;
+    // A call through libc would be trapped, and going back would take this for one of the program's files. A short entry counts as none.
+    let written = rustix::io::write(file, &bytes);
     match written {
-        Ok(()) => Ok(fs::renameat(folder, &draft, folder, name)?),
-        Err(error) => Err(fs::unlinkat(folder, &draft, AtFlags::empty()).map_or_else(Into::into, |()| error)),
+        Ok(_) => Ok(fs::renameat(folder, &draft, folder, name)?),
+        Err(error) => Err(fs::unlinkat(folder, &draft, AtFlags::empty()).err().unwrap_or(error).into()),
     }
 }
 
