@@ -3,6 +3,7 @@
 use super::allocation::task;
 use super::pipeline::{PipedFile, written_file};
 use super::shape::Shape;
+use lockclock_node::claim;
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
@@ -102,6 +103,18 @@ impl Ends {
             is_slurms,
             are_commands,
         }
+    }
+
+    /// Syncs the file to which a local `srun` or a pipeline has passed the output on. An error says why the job must stop.
+    pub fn sync_indirect_output(&self) -> Result<(), String> {
+        self.piped_file.iter().for_each(PipedFile::await_drained);
+        let sruns = self.output_file.as_ref().filter(|_| self.is_slurms).map(|it| &it.0);
+        // Its writer may have renamed it, or closed it to readers. What is missing at `--resume` is then found by its length.
+        let file =
+            sruns.or(self.piped_file.as_ref().map(|it| &it.name)).and_then(|name| File::open(name).ok());
+        file.as_ref()
+            .map_or(Ok(()), claim::sync)
+            .map_err(|error| format!("the program's output cannot be synced to its disk: {error}"))
     }
 
     pub fn outputs(&self) -> Vec<PathBuf> {

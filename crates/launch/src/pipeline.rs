@@ -74,6 +74,12 @@ impl PipedFile {
         Some(Self { name, length, appends, is_named: number != 1, stages: Vec::new() })
     }
 
+    /// Waits until the pipeline has passed on all that it is going to, but not for a reader that has stalled.
+    pub fn await_drained(&self) {
+        let stages = Pipeline(self.stages.iter().copied().filter_map(Pid::from_raw).collect());
+        await_rest(|| stages.is_drained().then_some(()));
+    }
+
     /// Closes this process's end of the pipeline, and gives the file's length once that has done all that it will.
     pub fn last_length(&self) -> std::io::Result<u64> {
         let nowhere = fs::File::options().write(true).open("/dev/null")?;

@@ -528,7 +528,11 @@ impl<'a> Head<'a> {
                 if !rest.is_empty() {
                     self.mark(self.shown);
                 }
-                match if self.setting.syncs_output() && !rest.is_empty() { sync_output() } else { Ok(()) } {
+                match if self.setting.syncs_output() && !rest.is_empty() {
+                    sync_output().and_then(|()| self.setting.ends.sync_indirect_output())
+                } else {
+                    Ok(())
+                } {
                     Ok(()) => self.wardens.tell_all(&Down::Shown(self.shown)),
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }

@@ -32,7 +32,7 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
     let start = offset + (output.len() - rest.len()) as u64;
     // If this machine is lost, the others show again whatever they have not heard of.
     let relay = (warden.setting.ends.is_slurms && !rest.is_empty()).then(Relay::own).flatten();
-    let awaits_sync = warden.setting.ends.output_file.is_some() && !warden.setting.ends.is_slurms;
+    let awaits_sync = warden.setting.ends.output_file.is_some() || warden.setting.ends.piped_file.is_some();
     let note = |count: usize| {
         if relay.is_none() && !awaits_sync {
             warden.with(|state| state.logic.agreement.note_shown(start + count as u64));
@@ -75,6 +75,10 @@ pub fn show(term: &Term, offset: u64, output: &[u8]) {
             }
         }
     }
+    let outcome = outcome.and_then(|()| match rest {
+        [] => Ok(()),
+        _ => warden.setting.ends.sync_indirect_output().map_err(Ending::failed),
+    });
     let filtered_at = relay.filter(|it| it.may_have_kept_some()).map(|_| warden.me);
     warden.with(|state| match outcome {
         Ok(()) => state.logic.agreement.note_filtered(offset + output.len() as u64, filtered_at),
