@@ -34,7 +34,7 @@ pub mod version;
 mod workers;
 mod wrapped;
 
-pub use disk::claim;
+pub use disk::{claim, listing};
 
 use control::{Notice, Order};
 use daemon::Daemon;

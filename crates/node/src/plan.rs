@@ -77,7 +77,8 @@ pub struct Data {
 }
 
 impl Data {
-    pub(crate) fn opening(&self) -> Opening {
+    /// What the job is to do with what it finds there.
+    pub fn opening(&self) -> Opening {
         let Self { resume, may_be_new, repair, .. } = *self;
         Opening { resume, may_be_new, repair }
     }

@@ -242,6 +242,12 @@ pub enum Bug {
     CutSectionResumed,
     /// A job resumes a killed one from a folder that has been put back, though no other can vouch for it.
     CopiedFolderTrusted,
+    /// A resume does not count the missing disks of machines that the last known run had lost.
+    DisksOutsideTheViewUncounted,
+    /// A job starts afresh beside a used folder that is not its own machine's.
+    OnlyOwnFolderForbidsAStart,
+    /// It does so although a machine has not answered.
+    UnheardDiskTakenForEmpty,
     /// The old bytes are stamped anew before a store over such bytes is made, so a death in between leaves them the latest.
     StampedBeforeOverwritten,
     /// Such a store is left to be found by comparing, which misses the values that were there.

@@ -10,7 +10,9 @@ use super::label::Label;
 use super::writes::{Paced, Writes};
 use lockclock_launch::terminal::say;
 use lockclock_node::claim::{Claim, FolderError};
+use lockclock_node::listing::{self, DRAFT, HERITAGE, SHARE, is_of_checkpoint};
 use lockclock_node::seal::fingerprint;
+use lockclock_protocol::disk::afresh::{Kind, Listing};
 use lockclock_protocol::restart::{
     CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares, Showing,
 };
@@ -23,14 +25,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
-/// The heritage, and after it each later part of the undo log.
-const HERITAGE: &str = "heritage";
 const SHOWN: &str = "shown";
-const SHARE: &str = "share-";
 /// How the names of the folders begin. Each ends in its machine's place in the host list.
-const MACHINE: &str = "machine-";
-/// How the name of a file ends until it is whole.
-const DRAFT: &str = ".new";
+const MACHINE: &str = Kind::Checkpoints.prefix();
 
 /// The folder.
 pub struct Folder {
@@ -145,22 +142,28 @@ impl Folder {
     }
 
     /// Writes the heritage as it stands in an incarnation, and removes the shares that it does not need.
+    ///
+    /// Folders that it has adopted are emptied, but only once its own has all that is needed of them: the other machines may have yet
+    /// to write their copies, and are sent none of the checkpoint from before a signal.
     pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
-        self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
         let needed =
             heritage.earlier_id().into_iter().chain([heritage.manifest.resumes_from()]).map(Self::prefix);
-        let mut others = Self::share_names(&self.claim)?
-            .into_iter()
-            .filter(|name| !needed.clone().any(|it| name.starts_with(&it)));
+        let is_needed = |name: &String| needed.clone().any(|it| name.starts_with(&it));
+        let mut adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
+        adopted.retain(|claim| Self::is_of_other_job(claim, incarnation.origin).is_ok_and(|it| !it));
+        for claim in &adopted {
+            let (own, mut names) = (self.claim.names()?, Self::share_names(claim)?);
+            names.retain(|name| is_needed(name) && is_of_checkpoint(name) && !own.contains(name));
+            names.retain(|name| Self::origin_of(claim, name).is_ok());
+            names.iter().try_for_each(|name| self.claim.share(claim, name, &format!("{name}{DRAFT}")))?;
+        }
+        self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
+        let mut others = Self::share_names(&self.claim)?.into_iter().filter(|name| !is_needed(name));
         others.try_for_each(|name| self.claim.remove(&name))?;
-        // What this machine is to hold of them is in its own folder by now.
-        let adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
         for claim in adopted {
-            if !Self::is_of_other_job(&claim, incarnation.origin, false)? {
-                let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
-                claim.names()?.into_iter().filter(is_ours).try_for_each(|name| claim.remove(&name))?;
-                claim.sync()?;
-            }
+            let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
+            claim.names()?.into_iter().filter(is_ours).try_for_each(|name| claim.remove(&name))?;
+            claim.sync()?;
         }
         Ok(())
     }
@@ -204,10 +207,6 @@ impl Folder {
         let (shown, showing, keepers) =
             counts.filter(|it| end.is_none_or(|end| it.0 <= end)).max_by_key(|it| it.0).unwrap_or_default();
         self.search().earlier = keepers;
-        // Shares are written only after a heritage, so that has been lost if there are any.
-        let is_used = |name: &String| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT);
-        let is_new =
-            may_be_new && claims().all(|claim| claim.names().is_ok_and(|all| !all.iter().any(is_used)));
         Saved {
             heritage,
             origin: self.origin.get().cloned(),
@@ -215,7 +214,7 @@ impl Folder {
             shown,
             showing,
             wants_earlier,
-            is_new,
+            may_be_new,
             is_adopted: !adopted.is_empty(),
         }
     }
@@ -225,7 +224,7 @@ impl Folder {
     /// On a shared disk, those beyond the end of the list are dealt round. A machine that finds just one folder, and not
     /// under its own number, has a disk of its own. That is unless the others' are all missing, and then the lock decides.
     fn orphans(&self, machines: u16) -> Vec<PathBuf> {
-        let data = self.claim.path().parent().unwrap_or(Path::new("."));
+        let data = self.claim.data();
         let number = |entry: fs::DirEntry| {
             let number = entry.file_name().to_str()?.strip_prefix(MACHINE)?.parse::<u16>().ok()?;
             entry.path().join(HERITAGE).exists().then_some(number)
@@ -284,44 +283,32 @@ impl Folder {
             }
             Ok(pieces)
         };
-        let folders = fs::read_dir(self.claim.path().parent().unwrap_or(Path::new(".")))
-            .into_iter()
-            .flatten()
-            .flatten();
+        let folders = fs::read_dir(self.claim.data()).into_iter().flatten().flatten();
         let mut folders = folders.filter(|it| it.file_name().to_string_lossy().starts_with(MACHINE));
         folders.find_map(|it| read(it.path()).ok()).into_iter().flatten().for_each(|piece| found.take(piece));
     }
 
-    /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,
-    /// so for it one that cannot be read counts too.
-    pub fn has_other_job(&self, origin: u64, is_new: bool) -> io::Result<bool> {
-        Ok(Self::is_of_other_job(&self.claim, origin, is_new)? || is_new && self.has_other_job_beside(origin))
+    /// What this machine finds in all of `--data` that is not of the job with this origin.
+    pub fn list_all(&self, origin: u64) -> Listing {
+        listing::list(self.claim.data(), |claim| Ok(Self::origin_of(claim, HERITAGE)? == origin))
     }
 
-    /// Whether such a job has left a folder here under another number, as it does if the hosts came in another order.
-    /// What cannot be read is of no use to `--resume` either.
-    fn has_other_job_beside(&self, origin: u64) -> bool {
-        let data = self.claim.path().parent().unwrap_or(Path::new("."));
-        let is_others = |entry: fs::DirEntry| {
-            let header = || next::<(Label, u64)>(&mut File::open(entry.path().join(HERITAGE))?);
-            entry.file_name().to_string_lossy().starts_with(MACHINE)
-                && header().is_ok_and(|(_, its)| its != origin)
-        };
-        fs::read_dir(data).into_iter().flatten().flatten().any(is_others)
+    fn origin_of(claim: &Claim, name: &str) -> io::Result<u64> {
+        Ok(next::<(Label, u64)>(&mut claim.open(name, OFlags::RDONLY)?)?.1)
     }
 
-    fn is_of_other_job(claim: &Claim, origin: u64, is_new: bool) -> io::Result<bool> {
-        let is_others = |name: &String| {
-            let header =
-                claim.open(name, OFlags::RDONLY).and_then(|mut file| next::<(Label, u64)>(&mut file));
-            header.is_ok_and(|(_, its)| its != origin)
-        };
+    /// Whether it has a file of another job than the one with this origin.
+    pub fn has_other_job(&self, origin: u64) -> io::Result<bool> {
+        Self::is_of_other_job(&self.claim, origin)
+    }
+
+    fn is_of_other_job(claim: &Claim, origin: u64) -> io::Result<bool> {
         let mut names = claim.names()?;
-        names.retain(|name| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT));
+        names.retain(|name| is_of_checkpoint(name));
         // A job that resumes has passed over stray shares beside a heritage of its own.
         if names.iter().any(|name| name == HERITAGE) {
             names = vec![HERITAGE.into()];
         }
-        Ok(names.iter().any(|name| is_new || is_others(name)))
+        Ok(names.iter().any(|name| Self::origin_of(claim, name).is_ok_and(|its| its != origin)))
     }
 }

@@ -16,6 +16,7 @@ use lockclock_launch::terminal::say;
 use lockclock_launch::threads;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::disk::afresh::Listing;
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
 use lockclock_protocol::restart::{Heritage, Host, LocalCheckpoint, Over, Place, Report, Share, Which};
@@ -411,13 +412,13 @@ fn announce_aside(aside: &Aside, was_there: bool) {
 impl Host for Machine {
     fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         let (term, incarnation) = (&self.term, &self.term.incarnation);
-        if let Some(folder) = &term.warden.folder
-            && folder.has_other_job(incarnation.origin, incarnation.number == 0)?
+        // A job's first census is stricter, but misses a machine that comes later.
+        let has_census = incarnation.is_afresh() && incarnation.number == u32::from(term.rules().is_resuming);
+        if let Some(folder) = term.warden.folder.as_ref().filter(|_| !has_census)
+            && folder.has_other_job(incarnation.origin)?
         {
-            return Err(Failure::Obstacle(match incarnation.number {
-                0 => "--data holds an earlier job; give --resume, or remove it".into(),
-                _ => format!("--data on {} holds another job; move that away", term.host(term.me())),
-            }));
+            let host = term.host(term.me());
+            return Err(Failure::Obstacle(format!("--data on {host} holds another job; move that away")));
         }
         // The others have read their disks, but only this machine's may say how much output has been shown.
         let id = heritage.manifest.id;
@@ -447,6 +448,15 @@ impl Host for Machine {
         term.with(|state| state.logic.unmade.extend(lost))?;
         self.survey = Some(Survey::begin(heritage, incarnation, term.me(), term.rules().is_resuming));
         Ok(())
+    }
+
+    fn list_data(&self) -> Listing {
+        self.term
+            .warden
+            .folder
+            .as_ref()
+            .map(|it| it.list_all(self.term.incarnation.origin))
+            .unwrap_or_default()
     }
 
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure> {

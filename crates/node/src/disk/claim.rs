@@ -5,7 +5,7 @@
 //! regular file, since network file systems lock a directory on one machine only, or not at all. What is written is for
 //! this user alone, and what another user has put there is never read.
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, linkat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -116,6 +116,19 @@ impl Claim {
         Ok(Self { path, held, is_private: Once::new() })
     }
 
+    /// Opens a folder that another job may have, only to read it.
+    pub(super) fn peek(path: PathBuf) -> io::Result<Self> {
+        let directory =
+            File::from(rustix::fs::open(&path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
+        let held = Held { user: directory.metadata()?.uid(), lock: directory.try_clone()?, directory };
+        Ok(Self { path, held: held.into(), is_private: Once::new() })
+    }
+
+    /// The directory that it is in.
+    pub fn data(&self) -> &Path {
+        self.path.parent().unwrap_or(Path::new("."))
+    }
+
     /// The name that it had at first.
     pub fn path(&self) -> &Path {
         &self.path
@@ -157,6 +170,15 @@ impl Claim {
         fill(&file).and_then(|()| file.sync_all())?;
         renameat(directory, draft, directory, name)?;
         self.sync()
+    }
+
+    /// Takes a file of another folder, which keeps it too. It is durable once this one has been [synced](Self::sync).
+    pub fn share(&self, other: &Self, name: &str, draft: &str) -> io::Result<()> {
+        let mut original = other.open(name, OFlags::RDONLY)?;
+        match linkat(other.for_writing()?, name, self.for_writing()?, name, AtFlags::empty()) {
+            Ok(()) => Ok(()),
+            Err(_) => self.create(name, draft, |mut file| io::copy(&mut original, &mut file).map(drop)),
+        }
     }
 
     /// Removes a file. A crash may bring it back until the folder is [synced](Self::sync).

@@ -3,6 +3,7 @@
 use super::claim::{Claim, FolderError, time_of_change};
 use lockclock_protocol::Slot;
 use lockclock_protocol::disk::Folder;
+use lockclock_protocol::disk::afresh::{Kind, Listing};
 use rustix::fs::OFlags;
 use std::fs::File;
 use std::io::{self, Write};
@@ -36,7 +37,11 @@ struct Open {
 impl DataFolder {
     /// Locks the folder of `slot` in `data`, if it exists.
     pub fn claim(data: &Path, slot: Slot) -> Result<Self, FolderError> {
-        Ok(Self { claim: Claim::take(data.join(format!("node-{}", slot.0)))?, open: None })
+        Claim::take(data.join(format!("{}{}", Kind::Regions.prefix(), slot.0))).map(Self::of)
+    }
+
+    pub(super) fn of(claim: Claim) -> Self {
+        Self { claim, open: None }
     }
 
     fn open(&mut self, number: u64, writable: bool) -> io::Result<&mut Open> {
@@ -82,6 +87,10 @@ impl Folder for DataFolder {
         let status = self.claim.open(&name_of(file), OFlags::PATH)?.metadata()?;
         let written = status.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
         Ok(time_of_change(&status) > (written + COARSEST_TICK).as_nanos())
+    }
+
+    fn list_all(&mut self) -> Listing {
+        super::listing::list(self.claim.data(), |_| Ok(false))
     }
 
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 pub mod claim;
 mod folder;
+pub mod listing;
 
 pub use folder::DataFolder;
 

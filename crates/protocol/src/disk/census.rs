@@ -10,6 +10,7 @@
 //! After a kill nobody has heard how far each disk had come in its last moments, so a copy of a folder that was made in those cannot be
 //! told from a good one by what it holds. A shard whose heirs are all such copies is used only if all folders are, as in a backup.
 
+use super::afresh::{self, Kind, Listing, Objection};
 use super::image::Image;
 use super::record::{Label, Lineage, Metadata, Run};
 use crate::store::Seq;
@@ -43,6 +44,7 @@ pub struct Inventory {
     damage: Option<String>,
     standing: Metadata,
     /// As in its [`Image`].
+    beside: Listing,
     is_copied: bool,
     has_ended: bool,
     /// Of each whole copy: the earliest place in the log from which it can bring another up, and its own.
@@ -75,6 +77,8 @@ pub struct Plan {
 pub enum Refusal {
     #[error("only some machines were given --resume or --repair; start the same command on every machine")]
     Disagreement,
+    #[error(transparent)]
+    NotAfresh(#[from] Objection),
     #[error(
         "the data folders of {0} hold an earlier job's data; add --resume to go on from there, or give --data \
          an empty folder"
@@ -126,6 +130,7 @@ impl Inventory {
             lineage: image.lineage,
             damage: image.damage.clone(),
             standing: image.standing.clone(),
+            beside: image.beside.clone(),
             is_copied: image.is_copied,
             has_ended: image.has_ended,
             copies: image.whole.iter().map(|(&shard, kept)| (shard, release_batch(kept))).collect(),
@@ -159,11 +164,16 @@ impl Census<'_> {
         }
         // Nothing is confirmed until every disk has its label, so a first start that failed before that has left nothing.
         let used = self.machines(|disk| disk.standing.label.is_some() || disk.damage.is_some());
-        let Opening { resume, may_be_new, .. } = self.disks[0].opening;
-        if resume && (used.is_some() || !may_be_new) {
-            return self.resume(nonce);
-        } else if let Some(used) = used {
-            return Err(Refusal::Used(used));
+        let opening = self.disks[0].opening;
+        if let Some(used) = used {
+            return if opening.resume { self.resume(nonce) } else { Err(Refusal::Used(used)) };
+        }
+        let answer = |(slot, disk): (Slot, &Inventory)| {
+            (self.job.name_machines([slot].into_iter()), Some(disk.beside.clone()))
+        };
+        afresh::decide(Kind::Regions, opening, self.slots().map(answer))?;
+        if opening.resume && !opening.may_be_new {
+            return Err(Refusal::Nothing);
         }
         let run = Run::first(nonce);
         Ok((Plan { run, sources: Vec::new(), discarded: Vec::new() }, Vec::new()))
@@ -209,10 +219,37 @@ impl Census<'_> {
         let restored =
             bad.into_iter().map(|what| format!("{what}; it is being restored from the other copies"));
         let warnings = restored
+            .chain(self.check_outsiders(last, &good)?)
             .chain(self.check_copies(last, &good)?)
             .chain(self.check_sections(&registry.cut, &last.job)?)
             .collect();
         Ok((Plan { run, sources, discarded: registry.scratch.clone() }, warnings))
+    }
+
+    /// A later run would have had all machines again, and not only those of the `last` view. So the bad disks outside that count too.
+    /// Gives a warning if they may have had such a run, and the data may be opened all the same.
+    fn check_outsiders(
+        &self,
+        last: &Label,
+        good: &BTreeMap<NodeId, Epoch>,
+    ) -> Result<Option<String>, Refusal> {
+        planted::bug!(DisksOutsideTheViewUncounted => return Ok(None));
+        let is_bad =
+            |&(slot, disk): &(Slot, &Inventory)| match last.view.members.iter().find(|it| it.slot == slot) {
+                Some(member) => !good.contains_key(&member.id),
+                None => disk.lineage.is_none(),
+            };
+        let bad = Vec::from_iter(self.slots().filter(is_bad).map(|it| it.0));
+        let machines = BTreeSet::from_iter(bad.iter().map(|&it| self.job.machine_of(it))).len();
+        if machines < 2 || 2 * machines < self.job.machines.into() {
+            return Ok(None);
+        }
+        let doubt = format!(
+            "too few good disks to be sure of every saved write: the data folders of {} are missing, old or damaged, and a later job may \
+             have gone on in those",
+            self.job.name_machines(bad.into_iter())
+        );
+        if self.disks[0].opening.repair { Ok(Some(doubt)) } else { Err(Refusal::Unvouched(doubt)) }
     }
 
     /// Gives a warning if some saved writes may be missing, and the data may be opened all the same.

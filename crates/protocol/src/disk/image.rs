@@ -5,6 +5,7 @@
 //! confirmed changes is a state that the job could have reached. Pieces merge in any order, so a checkpoint may
 //! be written while changes go on, and replayed over what it stands for.
 
+use super::afresh::Listing;
 use super::record::{Entry, Label, Lineage, Metadata, Record, shards_of};
 use crate::ShardId;
 use crate::store::{Op, Seq, Store};
@@ -39,6 +40,8 @@ pub(crate) struct Image {
     pub lineage: Option<Lineage>,
     pub damage: Option<String>,
     pub standing: Metadata,
+    /// If no run has begun in it: what else its machine has in `--data`.
+    pub beside: Listing,
     /// The last segment whose birth is on record, and that birth.
     pub born: Option<(u64, u128)>,
     /// That segment has another now, so this may be the folder as it was at some earlier moment.

@@ -6,6 +6,7 @@
 //!
 //! A node does no I/O for this. It hands its driver one [`DiskTask`] at a time, for [`Log::perform`].
 
+pub mod afresh;
 mod audit;
 pub(crate) mod census;
 mod formats;

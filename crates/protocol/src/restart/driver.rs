@@ -5,6 +5,7 @@
 
 use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, Note, Peer};
 use super::{Intent, LocalCheckpoint, Reach, Record, Report, Share, ShareId, Shares, State};
+use crate::disk::afresh::Listing;
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::sync::Arc;
@@ -276,6 +277,11 @@ pub enum Which {
 pub trait Host {
     /// Fails if `--data` holds another job. Begins to find out which machines see the same files.
     fn inspect(&mut self, heritage: &Heritage) -> Result<(), Failure>;
+
+    /// What this machine finds of other jobs in all of `--data`.
+    fn list_data(&self) -> Listing {
+        Listing::Unused
+    }
 
     /// Fails if the files that fall to this machine cannot be put back without loss. Every member has inspected.
     fn verify(&mut self, heritage: &Heritage) -> Result<(), Failure>;

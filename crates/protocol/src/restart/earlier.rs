@@ -4,12 +4,12 @@
 //! that from one which goes on, and says so by `--resume=before-signal`.
 //!
 //! Why it is safe. Its undo log is the one that it would have if all later checkpoints had been put off, less what has been undone.
-//! A warden offers it only if it has its shares, and the later one is chosen if any warden offers that. Neither is removed until
-//! the job's files have been verified against the other.
+//! It is used if the machines together have each of its shares, and the later one is chosen if any warden offers that. Neither is removed
+//! until the job's files have been verified against the other.
 
-use super::{CheckpointId, Copies, Heritage, Manifest, Record, ShareId, UndoLog};
+use super::{CheckpointId, Copies, Heritage, Manifest, Record, UndoLog};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 const SIGINT: i32 = 2;
 /// It is given up when its log has so many times the bytes of the largest that any one checkpoint has had, and so many more.
@@ -140,16 +140,10 @@ impl Heritage {
         self.undo.records().any(|it| matches!(it, Record::Forgetting(_)))
     }
 
-    /// What a job that resumes begins from, given the shares on this disk.
-    pub(super) fn reopened(self, shares: &BTreeSet<ShareId>, wants_earlier: bool) -> Self {
+    /// What a job that resumes begins from.
+    pub(super) fn reopened(self, wants_earlier: bool) -> Self {
         let mut last = Self { manifest: self.manifest.reopened(), ..self };
-        let has_shares = |it: &&Earlier| {
-            let mut held = shares.iter().filter(|id| id.0 == last.manifest.id);
-            it.manifest.savers.is_empty()
-                || it.manifest.savers.len() == last.manifest.savers.len()
-                    && held.all(|id| shares.contains(&(it.manifest.id, id.1)))
-        };
-        let earlier = last.earlier().filter(|_| wants_earlier).filter(has_shares);
+        let earlier = last.earlier().filter(|_| wants_earlier);
         let Some(Earlier { manifest, undo, signal, .. }) =
             earlier.and_then(|it| it.clone().continued(&last, None))
         else {

@@ -11,6 +11,7 @@
 
 mod best_effort;
 mod exposure;
+mod opening;
 mod output;
 mod regroup;
 mod salvage;
@@ -170,6 +171,9 @@ impl<D: Driver> Initiator<'_, D> {
         self.compare_machines(&reports).await?;
         let has_parted = reports.iter().any(|it| it.has_parted);
         let has_begun = reports.iter().any(|it| it.has_begun);
+        if incarnation.is_afresh() && !has_begun {
+            self.take_census(&reports)?;
+        }
         let unmade = reports.into_iter().flat_map(|it| it.unmade);
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
         if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {

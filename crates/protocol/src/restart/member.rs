@@ -143,6 +143,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         report.has_begun = self.term.change(|state| state.outlet.has_begun)?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
         report.size = self.host.size();
+        if self.term.incarnation().is_afresh() && !report.has_begun {
+            report.listing = self.host.list_data();
+        }
         (report.builds, report.kernel) = (self.term.rules().builds, self.term.rules().kernel);
         Ok(())
     }

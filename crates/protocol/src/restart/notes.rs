@@ -5,6 +5,7 @@ use super::{
     Source, UndoLog,
 };
 use crate::WorkerId;
+use crate::disk::afresh::Listing;
 use crate::job::Ending;
 use crate::registry::Roster;
 use lockclock_memory::PageMap;
@@ -155,6 +156,8 @@ pub struct Report {
     pub obstacle: Option<String>,
     /// As in [`Rules::builds`](super::Rules::builds).
     pub builds: Option<[u8; 32]>,
+    /// What it finds in `--data`, if the job is to start afresh.
+    pub listing: Listing,
     /// As in [`Rules::kernel`](super::Rules::kernel).
     pub kernel: u64,
     /// As in [`Host::size`](super::Host::size).

@@ -159,8 +159,8 @@ pub struct Saved {
     pub showing: Showing,
     /// The user has asked for the checkpoint from before a signal.
     pub wants_earlier: bool,
-    /// It is empty, and the user would have the job start afresh if all are.
-    pub is_new: bool,
+    /// The user would have the job start afresh if no machine has anything.
+    pub may_be_new: bool,
     /// Some of it is from other folders than this warden's own, so it is to be written again.
     pub is_adopted: bool,
 }
@@ -196,13 +196,13 @@ impl State {
 
     fn adopt(
         &mut self,
-        Saved { heritage, origin, shares, shown, showing, wants_earlier, is_new, is_adopted }: Saved,
+        Saved { heritage, origin, shares, shown, showing, wants_earlier, may_be_new, is_adopted }: Saved,
     ) {
         let (incarnation, heritage) = heritage.unzip();
         self.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
-        // Any disk that has a checkpoint has a later era.
-        let heritage = heritage.or(is_new.then(Heritage::default));
-        self.heritage = heritage.map(|it| it.reopened(&shares.sizes().into_keys().collect(), wants_earlier));
+        // Any disk that has a checkpoint has a later era. If none has, the initiator takes a census before the job starts.
+        let heritage = heritage.or(may_be_new.then(Heritage::default));
+        self.heritage = heritage.map(|it| it.reopened(wants_earlier));
         self.outlet.left = showing;
         (self.kept, self.shares) = (shares.sizes().into_keys().filter(|_| !is_adopted).collect(), shares);
     }

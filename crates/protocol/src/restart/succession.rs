@@ -160,6 +160,11 @@ impl Incarnation {
         CheckpointId { incarnation: self.number, attempt, founder: self.founder.boot }
     }
 
+    /// Whether it begins at the start of a job that goes on from no other.
+    pub fn is_afresh(&self) -> bool {
+        self.checkpoint == CheckpointId::default() && self.origin == self.founder.boot
+    }
+
     /// A member's place.
     pub fn place_of(&self, peer: Peer) -> Option<usize> {
         self.members.iter().position(|&member| member == peer)
@@ -249,7 +254,8 @@ impl Incarnation {
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
         let shares = custody::deal(machines, checkpoint, &latest.savers, copies, &changes);
-        let origin = self.common_origin(machines);
+        // Files that no heritage goes with are not taken for this job's, and so forbid its start.
+        let origin = self.common_origin(machines).map(|its| if latest.era == 0 { self.origin } else { its });
         let mut next = Self {
             number: latest.era.max(self.number + 1),
             founder: self.founder,
@@ -265,10 +271,6 @@ impl Incarnation {
             _ if origin.is_err() => next.obstacle = origin.err(),
             _ if next.futile >= MAX_FUTILE => {
                 next.obstacle = Some(format!("it has failed {MAX_FUTILE} times since its last checkpoint"));
-            }
-            // Empty disks offer the job's start, which must not replace a checkpoint that cannot be read.
-            _ if latest.era == 0 && machines.iter().any(|it| it.1.origin.is_some()) && !heirs.is_empty() => {
-                next.obstacle = Some("every copy of a part of it is lost or damaged".into())
             }
             (true, _) if checkpoint == CheckpointId::default() => next.obstacle = Some(NO_CHECKPOINT.into()),
             (false, Ok(shares)) => (next.heirs, next.reserves, next.shares) = (heirs, reserves, shares),

@@ -13,6 +13,7 @@
 //! The old segment is then cut at its end, before any header follows the new one's first frame. So one that is longer
 //! all the same has come from a backup.
 
+use super::afresh::Listing;
 use super::audit::Audit;
 use super::frame::{FORMAT, FRAME_HEADER, FrameHeader, Position, SEGMENT_HEADER, SegmentHeader};
 use super::image::Image;
@@ -30,6 +31,10 @@ pub trait Folder {
     /// Whether a file has been given an earlier time than that of its last change, as by a copy over it. Not every folder can tell.
     fn is_backdated(&mut self, _file: u64) -> io::Result<bool> {
         Ok(false)
+    }
+    /// What its machine finds in all of `--data`.
+    fn list_all(&mut self) -> Listing {
+        Listing::Unused
     }
     /// Fills `bytes` from a file.
     fn read(&mut self, file: u64, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
@@ -86,6 +91,11 @@ impl<F: Folder> Log<F> {
         self
     }
 
+    /// Whether a run has begun in a folder, if that can be read. Nothing is confirmed before.
+    pub fn is_used(mut folder: F) -> Option<bool> {
+        Reader(&mut folder).glance().ok().map(|image| image.standing.label.is_some())
+    }
+
     /// Does a disk task. Only one that writes changes anything in the folder.
     pub fn perform(&mut self, DiskTask(work): DiskTask) -> Done {
         let read = match work {
@@ -96,7 +106,12 @@ impl<F: Folder> Log<F> {
             }
         };
         Done(match read {
-            Ok(image) => Ok(Progress::Read(Box::new(image))),
+            Ok(image) if image.standing.label.is_some() => Ok(Progress::Read(Box::new(image))),
+            Ok(image) => {
+                let mut image = Box::new(image);
+                image.beside = self.folder.list_all();
+                Ok(Progress::Read(image))
+            }
             Err(Corruption::Version(format)) => Err(Failure::Version(format)),
             Err(flaw) => Ok(Progress::Read(Box::new(Image::damaged(flaw.to_string())))),
         })
