@@ -2,6 +2,7 @@
 
 use crate::Dice;
 use lockclock_protocol::disk::Folder;
+use lockclock_protocol::disk::afresh::Listing;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
@@ -88,6 +89,8 @@ pub struct Platter {
     pub forgets: Rc<Cell<bool>>,
     /// Changes that it has been asked to make.
     pub changes: Rc<Cell<u64>>,
+    /// What its machine finds beside it in `--data`.
+    pub beside: Listing,
     /// How often its files have been copied on their way here.
     copyings: u128,
 }
@@ -115,6 +118,10 @@ impl Platter {
 }
 
 impl Folder for Platter {
+    fn list_all(&mut self) -> Listing {
+        self.beside.clone()
+    }
+
     fn list(&mut self) -> io::Result<Vec<(u64, u64)>> {
         Ok(self.contents.borrow().0.iter().map(|(&number, file)| (number, file.bytes.len() as u64)).collect())
     }

@@ -272,6 +272,8 @@ pub enum ToWorker {
 /// An end that the program has seen, and that a SIGTERM at about that time may have caused. No checkpoint may then keep it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Suspicion {
+    /// That of a child which has ended with 0, and which the signal would have killed. It may have missed the death of a child of its own.
+    Weak,
     /// That of a child which could have turned the signal into its status.
     Strong,
     /// That of another program's pipe or socket, or a child's death by SIGTERM. It counts too if only the job's command has the signal.

@@ -158,7 +158,12 @@ impl Folder {
             names.iter().try_for_each(|name| self.claim.share(claim, name, &format!("{name}{DRAFT}")))?;
         }
         self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
-        let mut others = Self::share_names(&self.claim)?.into_iter().filter(|name| !is_needed(name));
+        // A job that runs anew has shown nothing.
+        let is_void = |name: &String| match name.starts_with(SHARE) {
+            true => !is_needed(name),
+            false => name == SHOWN && heritage.manifest.id == CheckpointId::default(),
+        };
+        let mut others = self.claim.names()?.into_iter().filter(is_void);
         others.try_for_each(|name| self.claim.remove(&name))?;
         for claim in adopted {
             let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
@@ -180,7 +185,9 @@ impl Folder {
         (bytes, showing): (u64, Showing),
         keepers: &Keepers,
     ) -> io::Result<()> {
-        self.write(SHOWN, incarnation.origin, |file| append(file, &(bytes, showing, keepers)))
+        self.write(SHOWN, incarnation.origin, |file| {
+            append(file, &(bytes, showing, keepers, self.claim.seal()?))
+        })
     }
 
     /// All that an earlier job has left for this machine, which is one of so many.
@@ -203,10 +210,15 @@ impl Folder {
         // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
         let end =
             heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
-        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next::<(u64, Showing, Keepers)>));
-        let (shown, showing, keepers) =
+        let counts = claims().filter_map(|claim| {
+            let (shown, showing, keepers, seal) =
+                self.read(claim, SHOWN, next::<(u64, Showing, Keepers, u128)>)?;
+            Some((shown, showing, keepers, claim.seal().is_ok_and(|now| now != seal)))
+        });
+        let (shown, showing, keepers, is_copy) =
             counts.filter(|it| end.is_none_or(|end| it.0 <= end)).max_by_key(|it| it.0).unwrap_or_default();
         self.search().earlier = keepers;
+        self.search().copied_at = is_copy.then_some(shown);
         Saved {
             heritage,
             origin: self.origin.get().cloned(),

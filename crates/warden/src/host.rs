@@ -239,6 +239,41 @@ impl Machine {
         Ok(places)
     }
 
+    /// Fills in the files and the premises for which this member answers, given the names that have been `changed` here since the last checkpoint.
+    fn report_files(&self, changed: &BTreeSet<Place>, report: &mut Report) -> Result<(), Failure> {
+        let (term, durable) = (&self.term, self.term.warden.folder.is_some());
+        let members = &term.incarnation.members;
+        let is_own = |place: &&Place| {
+            members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks)).unwrap_or(&members[0])
+                == &term.me()
+        };
+        let mut written = term.with(|state| {
+            let Heritage { manifest, undo } = state.logic.heritage.as_ref().expect("it has been recovered");
+            let earlier = manifest.files.iter().filter(|(place, _)| is_own(place) || changed.contains(place));
+            let mut written = BTreeMap::from_iter(earlier.map(|(place, it)| (place.clone(), it.is_own)));
+            for record in undo.outstanding() {
+                if let Some(place) = record.place().filter(|place| changed.contains(place)) {
+                    *written.entry(place.clone()).or_default() |=
+                        matches!(record, Record::Name(_, Was::Nothing) | Record::Grown(_));
+                }
+            }
+            written
+        })?;
+        // What takes the job's output goes on growing.
+        let outputs = term.warden.setting.ends.outputs();
+        written.retain(|it, _| {
+            (durable || it.disks.is_some()) && !outputs.iter().any(|output| output == it.path())
+        });
+        report.files = files::lengths(written.into_iter());
+        if durable {
+            let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
+            files::written::add_versions(&mut report.files, &heritage.manifest.files);
+            report.premises =
+                files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
+        }
+        Ok(())
+    }
+
     /// Where the job's children are likely to write: beside what it has `changed` lately or before, beside its checkpoints
     /// and outputs, and wherever its arguments and variables point.
     fn known_paths(&self, changed: &BTreeSet<Place>) -> Result<Vec<PathBuf>, Over> {
@@ -776,36 +811,10 @@ impl Host for Machine {
             Failure::Obstacle(what) => term.stop(what),
             Failure::Over => Over,
         })?;
-        let members = &term.incarnation.members;
-        let is_own = |place: &&Place| {
-            members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks)).unwrap_or(&members[0])
-                == &term.me()
-        };
-        let mut written = term.with(|state| {
-            report.input_read = state.run.workers.feed.read();
-            let Heritage { manifest, undo } = state.logic.heritage.as_ref().expect("it has been recovered");
-            let earlier = manifest.files.iter().filter(|(place, _)| is_own(place) || changed.contains(place));
-            let mut written = BTreeMap::from_iter(earlier.map(|(place, it)| (place.clone(), it.is_own)));
-            for record in undo.outstanding() {
-                if let Some(place) = record.place().filter(|place| changed.contains(place)) {
-                    *written.entry(place.clone()).or_default() |=
-                        matches!(record, Record::Name(_, Was::Nothing) | Record::Grown(_));
-                }
-            }
-            written
-        })?;
-        // What takes the job's output goes on growing.
-        let outputs = term.warden.setting.ends.outputs();
-        written.retain(|it, _| {
-            (durable || it.disks.is_some()) && !outputs.iter().any(|output| output == it.path())
-        });
-        report.files = files::lengths(written.into_iter());
+        report.input_read = term.with(|state| state.run.workers.feed.read())?;
+        self.report_files(&changed, report)?;
         if durable {
-            let heritage = term.with(|state| state.logic.heritage.clone())?.expect("it has been recovered");
-            files::written::add_versions(&mut report.files, &heritage.manifest.files);
             record(term, |it| it.note_written(&report.files, |_| true))?;
-            report.premises =
-                files::premises::gather(term, &term.warden.setting, &heritage, |place| is_own(&place));
         }
         Ok(())
     }
@@ -849,7 +858,30 @@ impl Host for Machine {
         let status = self.term.with(|state| state.logic.run.ending.as_ref().map_or(0, |it| it.status))?;
         if self.term.warden.folder.is_some() && status != 0 && signals.iter().all(|it| status != 128 + it) {
             record(&self.term, |recorder| [recorder.settle(), vec![Record::Failed]].concat())?;
+        } else if self.term.warden.folder.is_some() && status == 0 {
+            record(&self.term, Recorder::settle)?;
         }
         self.sync_changes(None).map(drop)
+    }
+
+    fn account(&mut self, report: &mut Report) -> Result<(), Failure> {
+        let changed = self.term.with(|state| state.logic.heritage.as_ref().map(|it| it.undo.places()))?;
+        let mut changed = changed.expect("it has been recovered");
+        changed.retain(|place| place.disks.is_none_or(|disks| disks == self.term.me().disks));
+        self.report_files(&changed, report)
+    }
+
+    fn review(&self, heritage: &Heritage) -> Result<(), Failure> {
+        let (term, setting) = (&self.term, &self.term.warden.setting);
+        if setting.variable(files::TRUST_VARIABLE).is_some() {
+            return Ok(());
+        }
+        let is_in_doubt = heritage.manifest.premises.has_unknown_inputs && term.rules().wishes.may_be_new;
+        let what = files::finished::change(term, setting, heritage)
+            .or_else(|| {
+                Some(format!("{} has lost its output", super::output::lost_file(term, heritage)?.display()))
+            })
+            .or(is_in_doubt.then(|| "not all of its inputs are known, such as those of its children".into()));
+        what.map_or(Ok(()), |what| Err(Failure::Obstacle(what)))
     }
 }

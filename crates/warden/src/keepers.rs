@@ -28,6 +28,9 @@ const CLOCK_SLACK: Duration = Duration::from_secs(60);
 const READING_PATIENCE: Duration = Duration::from_secs(1);
 const REST_PER_COST: u32 = 100;
 
+/// How lockclock and Slurm mark their own lines.
+const SPEAKERS: [&str; 3] = ["lockclock: ", "slurmstepd", "srun: "];
+
 /// What a machine's folder has of them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Keepers {
@@ -129,6 +132,8 @@ impl Keepers {
 pub struct Search {
     /// Those of the job that is resumed.
     pub earlier: Keepers,
+    /// If those are from a copy of `--data`, such as a backup: how many bytes had been shown when they were written.
+    pub copied_at: Option<u64>,
     found: Vec<Keeper>,
     began: SystemTime,
     /// The first output that this warden has shown, and the offsets between which all of that lies.
@@ -142,7 +147,16 @@ pub struct Search {
 impl Search {
     pub fn new() -> Self {
         let (earlier, found, sample, shown, proved) = Default::default();
-        Self { earlier, found, began: SystemTime::now(), sample, shown, proved, due: Instant::now() }
+        Self {
+            earlier,
+            copied_at: None,
+            found,
+            began: SystemTime::now(),
+            sample,
+            shown,
+            proved,
+            due: Instant::now(),
+        }
     }
 
     pub fn note_output(&mut self, offset: u64, output: &[u8]) {
@@ -192,6 +206,21 @@ impl Search {
 
     fn is_recent(&self, file: &fs::Metadata) -> bool {
         file.modified().is_ok_and(|it| it + CLOCK_SLACK > self.began)
+    }
+
+    /// This command's file, if the job is resumed from a copy after so many bytes have been `shown`, and may have gone on in that file since.
+    /// It may have so many `unconfirmed` bytes more than it was seen to, and what is said when a job is stopped.
+    pub fn outgrown(&self, setting: &Setting, shown: u64, unconfirmed: u64) -> Option<OsString> {
+        let (name, length, _) = own_file(setting).filter(|_| self.copied_at == Some(shown))?;
+        let then = self.earlier.seen.as_ref().filter(|it| it.name == *name)?.last_length(setting);
+        let (mut file, mut gain) = (File::open(name).ok()?, Vec::new());
+        file.seek(SeekFrom::Start(then)).ok()?;
+        file.take(length.saturating_sub(then).min(unconfirmed + STRETCH_BYTES))
+            .read_to_end(&mut gain)
+            .ok()?;
+        let is_remark = |line: &[u8]| SPEAKERS.iter().any(|it| memmem::find(line, it.as_bytes()).is_some());
+        let printed: usize = lines(&gain).filter(|it| !is_remark(it)).map(<[u8]>::len).sum();
+        (printed as u64 > unconfirmed).then(|| name.clone())
     }
 
     /// The user does without what the earlier ones have lost.

@@ -1,5 +1,6 @@
 //! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
 
+use super::folder::Folder;
 use super::keepers::{lacks, own_file};
 use super::logging::record;
 use super::run::Phase;
@@ -7,7 +8,9 @@ use super::state::Term;
 use super::streams::Streams;
 use lockclock_launch::terminal::say;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Destination, Driver, Gathering, Heritage, Manifest, Over, Record};
+use lockclock_protocol::restart::{
+    CheckpointId, Destination, Driver, Gathering, Heritage, Manifest, Over, Record, unshown,
+};
 use lockclock_sys::descriptor::send_file;
 use lockclock_sys::warden::{self, Occasion, ToWorker, encode};
 use std::ffi::{OsStr, OsString};
@@ -71,14 +74,25 @@ pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Ov
     send_file(socket.as_fd(), unsafe { BorrowedFd::borrow_raw(number) }).map_err(|_| Over)
 }
 
-/// For a job that resumes: fails if its output would go on in a file that has lost what came before.
+/// The file in which this command's output would go on, if that has lost what came before.
+pub fn lost_file(term: &Term, heritage: &Heritage) -> Option<OsString> {
+    let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage))
+}
+
+/// For a job that resumes: fails if there is such a file, or if that has more than a backup of `--data` knows of.
 pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
     let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    // Whatever has been shown is of an earlier run, which had ended.
+    if heritage.manifest.id == CheckpointId::default() {
+        term.warden.folder.iter().for_each(|it| it.search().earlier = Default::default());
+        return Ok(());
+    }
     // The file was measured when the command began, so it says nothing of what the job has shown since.
     if term.warden.with(|it| it.has_been_spare || it.logic.shown_at_first.is_some()) {
         return Ok(());
     }
-    if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
+    if let Some(name) = lost_file(term, heritage) {
         if !is_rotated(term, &heritage.manifest, &name, shown) {
             return Err(format!(
                 "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
@@ -88,6 +102,17 @@ pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
             ));
         }
         term.warden.folder.iter().for_each(|it| it.search().forgive());
+    }
+    let manifest = &heritage.manifest;
+    let unconfirmed = unshown(&manifest.output, manifest.output_offset, shown).len() as u64;
+    let outgrown = |it: &Folder| it.search().outgrown(&term.warden.setting, shown, unconfirmed);
+    if let Some(name) = term.warden.folder.as_ref().and_then(outgrown) {
+        return Err(format!(
+            "--data is a copy, and {} has grown since that was made, so output could come twice; put that file back as it was \
+             then, or set {}=1",
+            name.display(),
+            super::files::TRUST_VARIABLE
+        ));
     }
     term.warden.with(|it| it.logic.shown_at_first = Some(shown));
     if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {

@@ -37,6 +37,10 @@ pub struct Run {
 /// How much sooner than a warden another process may get a SIGTERM that is for them all.
 pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 
+/// How much sooner a script's own child may, if the script has then ended with 0 and without it. Whoever signals a job's processes
+/// takes microseconds for each.
+const SWEEPING_TIME: Duration = Duration::from_millis(100);
+
 /// When the program has last seen each kind of end, of a child, a pipe or a socket, since boot.
 #[derive(Clone, Default)]
 pub struct ChildFailures {
@@ -63,7 +67,8 @@ impl ChildFailures {
     /// The time until which a SIGTERM may be the cause of one: a SIGTERM `on_this_machine`, or else to the command alone.
     pub fn doubtful_until(&self, on_this_machine: bool) -> Duration {
         let end = |(&suspicion, &time): (&Suspicion, &Duration)| {
-            (on_this_machine || suspicion == Suspicion::Ended).then_some(time + SIGNALLING_TIME)
+            let lead = if suspicion == Suspicion::Weak { SWEEPING_TIME } else { SIGNALLING_TIME };
+            (on_this_machine || suspicion == Suspicion::Ended).then_some(time + lead)
         };
         let unseen =
             (on_this_machine && !self.heedless.is_empty()).then(|| warden::since_boot() + SIGNALLING_TIME);

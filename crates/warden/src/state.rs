@@ -414,6 +414,7 @@ impl Driver for Term {
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             wishes: Wishes {
                 folder: setting.data.as_ref().filter(|it| it.resume).map(|it| &*it.path),
+                may_be_new: setting.data.as_ref().is_some_and(|it| it.may_be_new),
                 wants_earlier: setting.checkpoints.is_some_and(|it| it.wants_earlier),
                 print_from: setting.checkpoints.and_then(|it| it.print_from),
             },

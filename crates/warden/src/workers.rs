@@ -205,6 +205,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::Steps(steps, deadline))).map_err(|_| Over)?
             }
             FromWorker::ChildFailed(suspicion, time) => {
+                // A job that can go back behind its children loses little by the longer doubt. Any other would lose all its work.
+                let can_go_back = term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children);
+                let suspicion =
+                    if can_go_back { suspicion.max(warden::Suspicion::Strong) } else { suspicion };
                 term.with(|state| state.run.failures.note(suspicion, time)).and_then(|()| grant())?
             }
             FromWorker::UnwatchedChild => {

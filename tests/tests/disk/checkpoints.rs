@@ -749,6 +749,38 @@ fn a_used_folder_is_refused_under_whatever_number() {
 }
 
 #[test]
+fn a_checkpoint_that_cannot_be_read_is_not_replaced_though_one_machine_has_nothing() {
+    let job = Stoppable::stopped("20");
+    job.shell(
+        "cp -a data whole; for file in data/*/heritage data/*/share-*; do echo junk > $file; done; touch go",
+    );
+    job.assert_refused("--resume=if-any --nodes 4", "unreadable, lost or damaged");
+    job.shell("rm -r data; mv whole data");
+    job.assert_resumes("--nodes 4");
+}
+
+#[test]
+fn ranks_do_not_start_afresh_beside_checkpoints() {
+    let job = Stoppable::stopped("20");
+    for option in ["", "--resume", "--resume=if-any"] {
+        let finished = job.sandbox.run(&format!("run --ranks 1 --data data {option} -- ./stoppable 20"));
+        assert!(finished.failure().contains("resume it with --on-failure restart"));
+    }
+    assert_eq!(job.shell("ls data | grep -v machine- | wc -l"), "0\n");
+}
+
+#[test]
+fn a_backup_does_not_print_again_what_the_job_has_printed_since() {
+    let job = Stoppable::stopped("20");
+    job.shell("cp -a data backup; cp -a cluster files");
+    job.assert_resumes("");
+    job.shell("rm -r data; mv backup data; mv cluster/output later; rm -r cluster; cp -a files cluster; cp later cluster/output");
+    job.assert_refused("--resume", "output has grown since that was made");
+    job.shell("cp files/output cluster");
+    job.assert_resumes("");
+}
+
+#[test]
 fn a_job_that_had_ended_says_that_it_is_not_run_again() {
     let job = Stoppable::stopped("20");
     job.assert_resumes("");

@@ -2,6 +2,7 @@
 
 mod bank;
 mod checkpoints;
+mod finished;
 mod locks;
 mod premises;
 mod producers;

@@ -228,6 +228,49 @@ fn an_input_that_no_argument_names_counts_unless_others_keep_it_up() {
 }
 
 #[test]
+fn an_input_counts_though_it_is_read_again_or_hidden_or_young_or_one_of_many_or_follows_a_child() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let script = r#"
+import os, time
+[open(f"shots/{it}").read() for it in range(1500)]
+open("again").read(), open(".hidden").read(), open("touched").read()
+os.write(2, b"begun\n")
+while not os.path.exists("later"):
+    time.sleep(0.02)
+open("again").read(), open("young").read()
+os.system("true")
+open("after").read()
+os.write(2, b"resting\n")
+while not os.path.exists("go"):
+    time.sleep(0.02)
+"#;
+    let sandbox = Sandbox::new();
+    let shell = |script: &str| sandbox.shell(script).finish().success();
+    shell(&format!(
+        "cat > shot.py <<'END'\n{script}\nEND\nmkdir shots; echo 40 | tee again .hidden touched after
+        for shot in $(seq 0 1499); do echo 40 > shots/$shot; done"
+    ));
+    let job = start(&sandbox, "", "");
+    job.eventually("the program to begin", || job.stderr().contains("begun").then_some(()));
+    stop(job, 1);
+    let job = start(&sandbox, "", "--resume");
+    job.eventually("the job to go on", || job.stderr().contains("going back").then_some(()));
+    shell("echo 40 > young; touch touched later");
+    job.eventually("the program to rest", || job.stderr().contains("resting").then_some(()));
+    stop(job, 2);
+    shell("touch go");
+    for file in ["again", ".hidden", "touched", "young", "after", "shots/1499"] {
+        shell(&format!("echo 50 > {file}"));
+        let said = start(&sandbox, "", "--resume=if-any").finish().failure();
+        assert!(said.contains(&format!("{file} has changed since the program read it")), "{said}");
+        shell(&format!("echo 40 > {file}"));
+    }
+    start(&sandbox, "", "--resume").finish().success();
+}
+
+#[test]
 fn a_job_that_was_killed_is_resumed_from_a_backup_by_tar() {
     if !installed(&["/usr/bin/python3"]) {
         return;

@@ -22,6 +22,22 @@ fn a_used_folder_needs_resume_and_an_empty_one_cannot_have_it() {
 }
 
 #[test]
+fn no_job_starts_afresh_beside_regions_of_another_number_or_mode() {
+    let bank = Bank::used();
+    for option in ["", "--resume=if-any"] {
+        let before = bank.files();
+        let said = bank.run(&format!("--ranks 1 --on-failure restart {option}"), "show").failure();
+        assert!(said.contains("regions that ranks have saved") && bank.files() == before, "{said}");
+    }
+    bank.shell("for old in 0 1 2; do mv data/node-$old data/node-1$old; done");
+    for option in ["", "--resume=if-any"] {
+        let before = bank.files();
+        let said = bank.run(&format!("--ranks 1 {option}"), "show").failure();
+        assert!(said.contains("node-10") && bank.files() == before, "{said}");
+    }
+}
+
+#[test]
 fn a_job_of_another_shape_is_not_resumed() {
     let bank = Bank::used();
     assert_refused(&bank, "--resume", "threads program");

@@ -3,7 +3,7 @@
 use super::termination;
 use crate::base::system_call::SystemCall;
 use libc::{c_int, pid_t, siginfo_t};
-use lockclock_sys::warden::{FromWorker, since_boot};
+use lockclock_sys::warden::{FromWorker, Suspicion, since_boot};
 use rustix::io::Errno;
 
 /// Room for what either call tells, and which numbers of a `siginfo_t` are the child's id and status.
@@ -32,7 +32,9 @@ pub fn wait(mut call: SystemCall, tell: fn(&FromWorker)) -> Result<usize, Errno>
     let told = |place| unsafe { (call.arguments[index] as *const c_int).add(place).read_unaligned() };
     if if is_wait4 { result > 0 } else { told(CHILD) > 0 } {
         let is_last = !lockclock_sys::ancestry::has_children();
-        if let Some(suspicion) = termination::note_end(told(status), could_answer.unwrap_or(true), is_last) {
+        if let Some(suspicion) =
+            termination::note_end(told(status), could_answer.unwrap_or(Some(Suspicion::Strong)), is_last)
+        {
             tell(&FromWorker::ChildFailed(suspicion, since_boot()));
         }
         if is_last {

@@ -178,25 +178,33 @@ pub(super) fn adjourns() -> bool {
 }
 
 /// To be called for a child that has ended, before it is reaped, since `/proc` knows its handlers until then. Tells whether
-/// it could have turned the signal into an ordinary status: by a handler, by `sigwait` or by a child of its own.
-pub(super) fn note_ending(child: c_int) -> bool {
+/// it could have turned the signal into an ordinary status: by a handler or by `sigwait`, or less likely by a child of its own.
+pub(super) fn note_ending(child: c_int) -> Option<Suspicion> {
     senders::note_reaping(child);
     let has_signal = |mask: u64| mask >> (SIGTERM - 1) & 1 == 1;
     let status = status_of(child, [BLOCKED_FIELD, CAUGHT_FIELD, CHILDRENS_FAULTS_FIELD]);
-    status.is_none_or(|[blocked, caught, childrens_faults]| {
-        has_signal(blocked | caught) || childrens_faults > 0
-    })
+    match status {
+        Some([blocked, caught, childrens_faults]) if !has_signal(blocked | caught) => {
+            (childrens_faults > 0).then_some(Suspicion::Weak)
+        }
+        _ => Some(Suspicion::Strong),
+    }
 }
 
 /// Takes a child's status, as `wait4` or `waitid` gives it, and what [`note_ending`] has told. Gives what the warden must hear.
-pub(super) fn note_end(status: c_int, could_answer: bool, is_last: bool) -> Option<Suspicion> {
+pub(super) fn note_end(status: c_int, could_answer: Option<Suspicion>, is_last: bool) -> Option<Suspicion> {
     // A shell passes on its own child's death as a status.
     let is_death = [SIGTERM, 128 + SIGTERM, (128 + SIGTERM) << 8].contains(&status);
-    let is_of_signal = is_death || status != 0 && HAS_SIGNALLED_CHILD.get();
+    let has_been_signalled = HAS_SIGNALLED_CHILD.get();
+    let is_of_signal = is_death || status != 0 && has_been_signalled;
     if is_last {
         HAS_SIGNALLED_CHILD.set(false);
     }
     // Whoever has killed it may have signalled the job's command too, and no other process.
-    let suspicion = if status == SIGTERM { Suspicion::Ended } else { Suspicion::Strong };
-    (ADJOURNS.get() && (could_answer || is_of_signal)).then_some(suspicion)
+    let suspicion = match status {
+        SIGTERM => Suspicion::Ended,
+        0 if could_answer == Some(Suspicion::Weak) && !has_been_signalled => Suspicion::Weak,
+        _ => Suspicion::Strong,
+    };
+    (ADJOURNS.get() && (could_answer.is_some() || is_of_signal)).then_some(suspicion)
 }

@@ -82,6 +82,8 @@ pub struct Rules<'a> {
 pub struct Wishes<'a> {
     /// The folder of `--data`.
     pub folder: Option<&'a std::path::Path>,
+    /// It may run from its start, if there is nothing to go on from.
+    pub may_be_new: bool,
     /// It is to begin from before a signal.
     pub wants_earlier: bool,
     /// The reader has so many bytes of its output.
@@ -379,4 +381,14 @@ pub trait Host {
 
     /// Syncs the files that have been changed since the last checkpoint, as [`Self::prepare`] does.
     fn sync_files(&mut self) -> Result<(), Failure>;
+
+    /// Obeys [`Order::Account`](super::Order::Account), by filling in the files and the premises of `report`.
+    fn account(&mut self, _report: &mut Report) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    /// Obeys [`Order::Review`](super::Order::Review). What has changed is an obstacle.
+    fn review(&self, _heritage: &Heritage) -> Result<(), Failure> {
+        Ok(())
+    }
 }

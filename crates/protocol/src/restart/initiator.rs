@@ -108,6 +108,17 @@ fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
 }
 
+/// What the job has written and what it has taken in, from each member's part.
+fn sum_up(reports: Vec<Report>) -> (Lengths, super::Premises) {
+    let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
+    for report in reports {
+        report.files.into_iter().for_each(|(place, it)| files.entry(place).or_insert(it).join(it));
+        premises.add(report.premises);
+    }
+    premises.leave_out(&files);
+    (files, premises)
+}
+
 fn is_terminated(ending: &Ending) -> bool {
     ending.status == TERMINATED && ending.reason.is_some()
 }
@@ -174,13 +185,18 @@ impl<D: Driver> Initiator<'_, D> {
         if incarnation.is_afresh() && !has_begun {
             self.take_census(&reports)?;
         }
-        let unmade = reports.into_iter().flat_map(|it| it.unmade);
+        let unmade = Vec::from_iter(reports.iter().flat_map(|it| it.unmade.iter().copied()));
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
-        if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
+        let is_earlier_jobs = self.manifest.id.founder != incarnation.founder.boot;
+        if is_earlier_jobs && self.manifest.ending.as_ref().is_some_and(|it| it.status == 0) {
+            if !has_begun {
+                self.review(&reports).await?;
+            }
+        } else if is_earlier_jobs && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
         let has_last = term.change(|state| state.heritage.iter().all(|it| !it.is_earlier()))?;
-        if wishes.wants_earlier && has_last && self.manifest.id.founder != incarnation.founder.boot {
+        if wishes.wants_earlier && has_last && is_earlier_jobs {
             return Err(term.stop(
                 "--data has no checkpoint from before a signal; plain --resume takes the last".into(),
             ));
@@ -188,7 +204,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.check_filter()?;
         self.settle_resumed_output(has_begun)?;
         self.settle_lost_output()?;
-        match self.ask(Order::Verify(unmade.collect())).await? {
+        match self.ask(Order::Verify(unmade)).await? {
             // Only now is it known that no other machine has the leavers' files. Nothing has been changed since they left.
             Err(what) if has_parted => {
                 let why = format!("{cause}, and the job cannot go on now: {what}; ");
@@ -596,8 +612,12 @@ impl<D: Driver> Initiator<'_, D> {
         }
         synced.map_err(|what| term.stop(what))?;
         let fallback = (is_resumable && ending.status != 0).then(|| Box::new(self.manifest.clone()));
+        let (files, premises) = match term.rules().has_data && ending.status == 0 {
+            true => sum_up(self.ask(Order::Account).await?.map_err(|what| term.stop(what))?),
+            false => Default::default(),
+        };
         let (id, ending, cost) = (self.next_id(), Some(ending), self.manifest.cost);
-        let manifest = Manifest { id, ending, fallback, cost, ..Manifest::default() };
+        let manifest = Manifest { id, ending, fallback, cost, files, premises, ..Manifest::default() };
         self.commit(manifest, term.change(|state| state.run.output.len())?).await
     }
 
@@ -691,12 +711,7 @@ impl<D: Driver> Initiator<'_, D> {
             dealt = deal_pages(&reports, drafted, job.copies);
         }
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
-        let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
-        for report in reports {
-            report.files.into_iter().for_each(|(place, it)| files.entry(place).or_insert(it).join(it));
-            premises.add(report.premises);
-        }
-        premises.sources.retain(|place, _| !files.contains_key(place));
+        let (files, premises) = sum_up(reports);
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { savers, input_read, files, premises, ..manifest };
         self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)

@@ -97,6 +97,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 self.host.await_end().await?;
                 self.host.sync_files()
             }
+            Order::Account => self.host.account(&mut report),
+            Order::Review => self.host.review(&self.heritage(Heritage::clone).await?),
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
             Order::Tidy => Ok(self.host.remove_void_stashes()?),

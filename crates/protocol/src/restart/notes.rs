@@ -89,7 +89,7 @@ pub enum Order {
     Inspect,
     /// Learn which checkpoint it is, and read your part of its missing shares from the lost machines' folders.
     Salvage,
-    /// Give that checkpoint up for this, the job's start.
+    /// Give that checkpoint, or the job's end, up for this, the job's start.
     Rewind(Box<Heritage>),
     /// Withdraw the records of these calls, and see that your files can be put back. Change none yet.
     Verify(Vec<Attempt>),
@@ -135,6 +135,10 @@ pub enum Order {
     Store,
     /// Wait until your workers have ended, and their output has been passed on. Sync what they have written.
     Finish,
+    /// All have, and the program has ended with 0. Say what it has written, and what it has taken in.
+    Account,
+    /// The job that is resumed had ended with 0. Say if any of that has changed.
+    Review,
     /// Keep this manifest beside the last, in case another member takes the commit and is then lost.
     Propose(Box<Manifest>),
     /// That checkpoint is whole.

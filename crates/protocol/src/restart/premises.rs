@@ -1,9 +1,9 @@
-//! What a program has taken in by a checkpoint, and will not look at again.
+//! What a program has taken in by a checkpoint, or by its end.
 //!
 //! Its user may change that and resume the job, and would get the answer to the old question. Going back within one job
 //! never compares these: a program that runs on is not affected by such a change natively either.
 
-use super::{Place, Version};
+use super::{Answer, Lengths, Place, Question, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -11,8 +11,16 @@ use std::ffi::OsString;
 /// Those of one checkpoint, or one member's part of them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Premises {
-    /// The scripts and the files named by arguments that it has read, and never written.
+    /// The files that it has read, and never written.
     pub sources: BTreeMap<Place, Version>,
+    /// Whether it has read more than those.
+    pub has_more_sources: bool,
+    /// The files that it has read, and that others have been seen to change while it ran.
+    pub unsteady: BTreeSet<Place>,
+    /// The last answer to what it has asked about other names. These count only once it has ended.
+    pub looks: BTreeMap<(Place, Question), Answer>,
+    /// Whether it may have taken in what nobody has seen, as by a child that was not watched. So does this.
+    pub has_unknown_inputs: bool,
     /// Where each name among its arguments has led on its first machine.
     pub targets: BTreeMap<OsString, OsString>,
     /// A hash of the value of each variable that its first machine's command had.
@@ -25,16 +33,31 @@ impl Premises {
     /// Adds another member's part. Of two versions of a file, the later counts.
     pub fn add(&mut self, other: Self) {
         other.sources.into_iter().for_each(|(place, version)| self.add_source(place, version));
+        self.has_more_sources |= other.has_more_sources;
+        self.has_unknown_inputs |= other.has_unknown_inputs;
+        self.unsteady.extend(other.unsteady);
+        self.looks.extend(other.looks);
         self.targets.extend(other.targets);
         self.variables.extend(other.variables);
         self.asked.extend(other.asked);
     }
 
-    /// Likewise.
+    /// Likewise. A hash is not forgotten.
     pub fn add_source(&mut self, place: Place, version: Version) {
         let known = self.sources.entry(place).or_insert(version);
         if version.stamp.1 >= known.stamp.1 {
-            *known = version;
+            let whole = known.whole.filter(|_| known.stamp == version.stamp && known.is_like(&version));
+            *known = Version { whole: version.whole.or(whole), ..version };
         }
+    }
+
+    /// Leaves out the files that the job has `written`, and the looks at its sources.
+    pub(super) fn leave_out(&mut self, written: &Lengths) {
+        self.sources.retain(|place, _| !written.contains_key(place));
+        self.unsteady.retain(|place| !written.contains_key(place));
+        self.looks.retain(|(place, question), _| {
+            *question == Question::Entries
+                || !written.contains_key(place) && !self.sources.contains_key(place)
+        });
     }
 }

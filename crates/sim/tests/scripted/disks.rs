@@ -2,7 +2,8 @@
 
 use crate::story::{Story, TIMEOUT, write};
 use lockclock_protocol::Machine;
-use lockclock_protocol::disk::USUAL_SLACK;
+use lockclock_protocol::disk::afresh::{self, Kind, Listing, Objection, UsedFolder};
+use lockclock_protocol::disk::{Opening, USUAL_SLACK};
 use lockclock_sim::{Data, Dice, Oracle, Platter, World};
 use std::cell::Cell;
 use std::rc::Rc;
@@ -96,4 +97,49 @@ pub fn a_folder_from_just_before_a_kill_is_not_trusted_alone() {
             None => assert_eq!(Story::formed(world, 2).reads(0, lock, x), 2, "a saved write is lost"),
         }
     }
+}
+
+/// Gives the refusal, or else the job once it has begun.
+fn begin(platters: &[Platter; 3], earlier: Option<Oracle>) -> Result<Story, String> {
+    let mut world = world_of(platters, earlier);
+    world.run_until(TIMEOUT * 20, |world| world.workers().next().is_some() || world.ending().is_some());
+    world.ending().and_then(|it| it.reason.clone()).map_or_else(|| Ok(Story::formed(world, 2)), Err)
+}
+
+#[test]
+pub fn one_old_disk_is_not_trusted_though_its_run_had_lost_a_machine() {
+    let platters = <[Platter; 3]>::default();
+    let first = without_the_last_machine(&platters).world.into_oracle();
+    let mut story = with_disks(&[Platter::default(), platters[1].clone(), platters[2].clone()], Some(first));
+    let x = story.page_at(&[1, 2]);
+    let lock = story.lock_at(&[1, 2], x);
+    story.writes(0, lock, x, 1);
+    let third = begin(
+        &[platters[0].clone(), Platter::default(), Platter::default()],
+        Some(story.world.into_oracle()),
+    );
+    assert!(third.is_err_and(|it| it.contains("too few good disks")), "a saved write is lost");
+}
+
+#[test]
+pub fn no_job_starts_afresh_beside_a_folder_that_one_machine_has_under_another_number() {
+    for (machine, kind) in [(0, Kind::Regions), (2, Kind::Regions), (1, Kind::Checkpoints)] {
+        let mut platters = <[Platter; 3]>::default();
+        platters[machine].beside = Listing::Used(UsedFolder { kind, number: 7, is_readable: true });
+        let outcome = begin(&platters, None);
+        assert!(
+            outcome.is_err_and(|it| it.contains(&format!("{}7", kind.prefix()))),
+            "it has started afresh"
+        );
+        assert!(platters.iter().all(|it| *it.contents.borrow() == Default::default()));
+    }
+}
+
+#[test]
+pub fn nor_does_one_that_may_be_new_without_an_answer_from_every_machine() {
+    let answers = || [("a".into(), Some(Listing::Unused)), ("b".into(), None)];
+    let if_any = Opening { resume: true, may_be_new: true, repair: false };
+    let verdict = afresh::decide(Kind::Checkpoints, if_any, answers());
+    assert!(verdict == Err(Objection::Unheard("b".into())), "it has started afresh");
+    assert_eq!(afresh::decide(Kind::Checkpoints, Opening::default(), answers()), Ok(()));
 }

@@ -12,6 +12,7 @@ pub mod claims;
 pub mod drafts;
 mod durable;
 pub mod fences;
+pub mod finished;
 mod foreign;
 pub mod given;
 pub mod guards;

@@ -3,24 +3,25 @@
 //! A variable counts if the program has asked `getenv` for it. But an interpreter copies them all, so one also counts if the program or
 //! one of its scripts has its name anywhere. None does that describes the session or the machine.
 //!
-//! An input that no argument names may be a program's parameters, or a list of work that others keep up. So it counts only if it
-//! is the user's, is older than the job and stays as it is for as long as that runs. And it may grow.
+//! Each file of the user's that the program has read is a premise, however often it has done so. One that no argument names may be a list of work
+//! that others keep up. So it may grow, and it is a premise only until it is seen to change while the job runs, as it may natively.
 
 use super::links::links_of;
 use super::own::Own;
-use super::versions::{SMALL_BYTES, begins_with, is_untouched, version_of};
-use super::{FIRST_DIRECTORY, STARTED, TRUST_VARIABLE};
+use super::versions::{SMALL_BYTES, begins_with, has_time_of, is_untouched, version_of};
+use super::{FIRST_DIRECTORY, TRUST_VARIABLE, look};
 use lockclock_launch::nodes::environment;
 use lockclock_launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
-use lockclock_protocol::restart::{Driver, Heritage, Peer, Place, Premises, Reading, Record, Version};
+use lockclock_protocol::restart::{
+    Answer, Driver, Heritage, Place, Premises, Question, Reading, Record, UndoLog, Version,
+};
 use lockclock_sys::warden::{is_installed, marks_of_variable};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::{fs, io, iter, path};
 
 /// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
@@ -35,11 +36,18 @@ const OF_THE_MACHINE: [&str; 6] =
     ["_THREADS", "_VISIBLE_DEVICES", "_TMPDIR", "_TMP", "SCRATCH", "_CACHE_DIR"];
 /// The most letters of a name that is likely to be part of some word by chance.
 const SHORT_NAME: usize = 3;
-/// One member adds no input that no argument names to so many sources, each of which it looks at in every checkpoint.
-const MAX_SOURCES: usize = 1000;
-
-/// Such inputs that the program has read in two intervals. It will find a change to one by itself.
-static REREAD: Mutex<BTreeSet<Place>> = Mutex::new(BTreeSet::new());
+/// The most sources for which one member answers, and the most names that its looks have. Each checkpoint's manifest has them all.
+const MAX_SOURCES: usize = 100_000;
+const MAX_LOOKS: usize = 20_000;
+/// The most files that it remembers to be unsteady. Any other is a source again when it is next read.
+const MAX_UNSTEADY: usize = 10_000;
+/// It looks at so many sources in each checkpoint, in turns. A change that it misses can only have a resume refused.
+const SOURCES_PER_CHECKPOINT: usize = 1000;
+/// So many small inputs are searched for the names of variables, besides the scripts.
+const SEARCHED_INPUTS: usize = 1000;
+/// What tools keep for themselves. A name that ends in `*` stands for all that begin so.
+const OF_TOOLS: &str =
+    "__pycache__ .cache .local .git .hg .svn .ssh .nv .conda .Xauthority .lockclock-* .nfs*";
 
 /// Where each of the names among the program's arguments leads, if it leads anywhere.
 type Targets = BTreeMap<PathBuf, PathBuf>;
@@ -58,36 +66,16 @@ pub fn gather(
 ) -> Premises {
     let (earlier, mut premises, now) = (&manifest.premises, Premises::default(), targets(setting));
     let own = Own::of(undo);
-    if setting.variable(TRUST_VARIABLE).is_none() {
-        let is_childs =
-            |place: &Place| own.children.have_left(place.path()) && is_named(place.path(), earlier, &now);
-        premises.sources = earlier.sources.clone();
-        premises.sources.retain(|place, _| answers_for(place) || is_childs(place));
-        let is_as_read =
-            |path: &Path, then: &Version| fs::metadata(path).is_ok_and(|it| is_untouched(&it, then));
-        premises
-            .sources
-            .retain(|place, then| is_named(place.path(), earlier, &now) || is_as_read(place.path(), then));
-        add_sources(&mut premises, readings(undo.outstanding()), &now);
-        for Reading { place, target, version, .. } in readings(undo.outstanding()) {
-            let place = Place { disks: place.disks, path: target.clone() };
-            let mut reread = REREAD.lock().expect("a panic aborts");
-            if earlier.sources.contains_key(&place) && !is_named(place.path(), earlier, &now) {
-                premises.sources.remove(&place);
-                reread.insert(place);
-            } else if premises.sources.len() < MAX_SOURCES
-                && !reread.contains(&place)
-                && version.stamp.1 < *STARTED
-                && is_among_users_files(place.path())
-                && answers_for(&place)
-                && is_as_read(place.path(), version)
-            {
-                premises.add_source(place, *version);
-            }
-        }
-        for (place, version) in premises.sources.iter_mut().filter(|it| is_childs(it.0)) {
-            *version = version_of(place.path()).unwrap_or(*version);
-        }
+    let is_unseen = |it: &Record| matches!(it, Record::Irreversible(_) | Record::TooManyReadings(_));
+    premises.has_unknown_inputs = earlier.has_unknown_inputs || undo.outstanding().any(is_unseen);
+    if setting.variable(TRUST_VARIABLE).is_some() {
+        premises.has_unknown_inputs = true;
+    } else {
+        let mut gatherer = Gatherer { premises: &mut premises, earlier, now: &now, own: &own, answers_for };
+        gatherer.inherit();
+        gatherer.add_readings(undo);
+        gatherer.drop_unsteady(manifest.cost.count as usize);
+        gatherer.add_looks(undo);
     }
     let asked =
         undo.outstanding().filter_map(|it| if let Record::Asked(marks) = it { Some(marks) } else { None });
@@ -107,26 +95,175 @@ pub fn gather(
     premises
 }
 
+/// One member at one checkpoint.
+struct Gatherer<'a, F> {
+    premises: &'a mut Premises,
+    earlier: &'a Premises,
+    now: &'a Targets,
+    own: &'a Own<'a>,
+    answers_for: F,
+}
+
+impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
+    fn is_named(&self, place: &Place) -> bool {
+        is_named(place.path(), self.earlier, self.now)
+    }
+
+    /// Whether the job itself, or a child of it, has changed this since the last checkpoint.
+    fn is_own(&self, place: &Place) -> bool {
+        self.own.has_logged(place.path()) || self.own.children.have_left(place.path())
+    }
+
+    fn inherit(&mut self) {
+        let is_childs = |place: &Place| self.own.children.have_left(place.path()) && self.is_named(place);
+        let sources = self.earlier.sources.iter().filter(|it| (self.answers_for)(it.0) || is_childs(it.0));
+        let sources = sources.map(|(place, version)| (place.clone(), *version)).collect();
+        self.premises.sources = sources;
+        self.premises.unsteady =
+            self.earlier.unsteady.iter().filter(|it| (self.answers_for)(it)).cloned().collect();
+        self.premises.has_more_sources = self.earlier.has_more_sources;
+    }
+
+    fn note_unsteady(&mut self, place: &Place) {
+        if !self.is_own(place) && self.premises.unsteady.len() < MAX_UNSTEADY {
+            self.premises.unsteady.insert(place.clone());
+        }
+    }
+
+    fn add(&mut self, place: Place, version: Version) {
+        if self.premises.sources.get(&place).is_some_and(|then| !may_be_same(then, &version)) {
+            self.note_unsteady(&place);
+        }
+        self.premises.add_source(place, version);
+    }
+
+    fn add_readings(&mut self, undo: &UndoLog) {
+        let names = self.now.keys().flat_map(path::absolute);
+        let named = BTreeSet::from_iter(names.chain(self.now.values().cloned()));
+        for Reading { place, target, version, .. } in readings(undo.outstanding()) {
+            let (at, target) =
+                (|path: &Path| Place { disks: place.disks, path: path.into() }, Path::new(target));
+            if named.contains(target) || named.contains(place.path()) || is_own_module(target) {
+                self.add(at(target), *version);
+            } else if let Some(module) = module_of(target).filter(|it| is_own_module(it)) {
+                version_of(&module).into_iter().for_each(|version| self.add(at(&module), version));
+            } else if is_among_users_files(target) && (self.answers_for)(&at(target)) {
+                let sources = &self.premises.sources;
+                if sources.len() < MAX_SOURCES || sources.contains_key(&at(target)) {
+                    self.add(at(target), *version);
+                } else {
+                    (self.premises.has_more_sources, self.premises.has_unknown_inputs) = (true, true);
+                }
+            }
+        }
+    }
+
+    /// Takes out the sources that no argument names and that have changed. One that an argument names follows a child's changes.
+    fn drop_unsteady(&mut self, turn: usize) {
+        let mut sources = std::mem::take(&mut self.premises.sources);
+        let (turns, mut index) = (sources.len().div_ceil(SOURCES_PER_CHECKPOINT), 0);
+        sources.retain(|place, then| {
+            index += 1;
+            if self.is_named(place) {
+                if self.own.children.have_left(place.path()) {
+                    *then = version_of(place.path()).unwrap_or(*then);
+                }
+                return true;
+            }
+            let is_due = index % turns == turn % turns || self.is_own(place);
+            if is_due && has_changed(place.path(), then) {
+                self.note_unsteady(place);
+                return false;
+            }
+            !self.premises.unsteady.contains(place)
+        });
+        self.premises.sources = sources;
+    }
+
+    fn add_looks(&mut self, undo: &UndoLog) {
+        let earlier = self.earlier.looks.iter().map(|((place, question), answer)| (place, *question, answer));
+        let new = undo.outstanding().filter_map(|record| match record {
+            Record::Looked(it) if is_among_users_files(it.place.path()) => {
+                Some((&it.place, it.question, &it.answer))
+            }
+            _ => None,
+        });
+        for (place, question, answer) in earlier.chain(new).filter(|it| (self.answers_for)(it.0)) {
+            if matches!(answer, Answer::Entries(_)) || !self.is_own(place) {
+                self.premises.looks.insert((place.clone(), question), answer.clone());
+            }
+        }
+        // Another may deliver again what the job has used up.
+        let mut freed = undo.places();
+        freed.retain(|it| {
+            (self.answers_for)(it) && is_among_users_files(it.path()) && matches!(look(it.path()), Ok(None))
+        });
+        self.premises.looks.extend(freed.into_iter().map(|it| ((it, Question::Name), Answer::Missing)));
+        let size = |it: &Answer| if let Answer::Entries(all) = it { all.len() } else { 1 };
+        self.premises.has_unknown_inputs |= self.premises.looks.values().map(size).sum::<usize>() > MAX_LOOKS;
+        if self.premises.has_unknown_inputs {
+            self.premises.looks.clear();
+        }
+    }
+}
+
+/// Whether nothing shows that they have other bytes.
+fn may_be_same(one: &Version, other: &Version) -> bool {
+    (one.length, one.samples) == (other.length, other.samples)
+        && one.whole.zip(other.whole).map_or(one.modified == other.modified, |(one, other)| one == other)
+}
+
+/// Whether a file is known to have changed, without reading all of it. The workers are standing still.
+fn has_changed(path: &Path, then: &Version) -> bool {
+    !fs::metadata(path).is_ok_and(|it| is_untouched(&it, then))
+        && version_of(path).is_none_or(|now| (now.length, now.samples) != (then.length, then.samples))
+}
+
 /// For a job that is resumed: fails if what this member can see of them has changed.
 pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Result<(), String> {
-    check_sources(heritage, term.me(), &term.incarnation().members, &targets(setting))?;
-    // At the job's start there is no old value.
-    if term.place() == 0 && heritage.manifest.roster.is_some() {
-        check_variables(&heritage.manifest.premises, setting)?;
+    let remedy = format!("remove --data to start anew, or set {TRUST_VARIABLE}=1");
+    if let Some(name) = changed_source(term, setting, heritage) {
+        return Err(format!(
+            "{} has changed since the program read it, and the job would mix the old with the new; put that back, or {remedy}",
+            name.display()
+        ));
+    } else if heritage.manifest.premises.has_more_sources {
+        return Err(format!(
+            "the program has read over {MAX_SOURCES} files, too many to tell whether any has changed; {remedy}"
+        ));
     }
-    Ok(())
+    // At the job's start there is no old value.
+    match changed_variable(term, setting, heritage).filter(|_| heritage.manifest.roster.is_some()) {
+        Some(name) => Err(format!(
+            "the variable {} is not as it was, and the job would go on with the old value; give it that, or {remedy}",
+            name.display()
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Whether a name is on this member's disks, or on those of no member.
+pub(super) fn is_seen_by(term: &impl Driver, place: &Place) -> bool {
+    let is_others =
+        |disks| disks != term.me().disks && term.incarnation().members.iter().any(|it| it.disks == disks);
+    !place.disks.is_some_and(is_others)
 }
 
 fn readings<'a>(records: impl Iterator<Item = &'a Record>) -> impl Iterator<Item = &'a Reading> {
     records.filter_map(|it| if let Record::Read(reading) = it { Some(reading) } else { None })
 }
 
+/// Whether a `list` of words has this one. A word that ends in `*` stands for all that begin so.
+fn is_listed(list: &str, name: &[u8]) -> bool {
+    let matches = |it: &str| {
+        it.strip_suffix('*').map_or(it.as_bytes() == name, |start| name.starts_with(start.as_bytes()))
+    };
+    list.split(' ').any(matches)
+}
+
 /// Those of this command that may be the program's parameters.
 fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
-    let may_count = |name: &str| {
-        let matches = |it: &str| it.strip_suffix('*').map_or(it == name, |start| name.starts_with(start));
-        OF_THE_TASK.contains(&name) || !OF_THE_SESSION.split(' ').any(matches)
-    };
+    let may_count = |name: &str| OF_THE_TASK.contains(&name) || !is_listed(OF_THE_SESSION, name.as_bytes());
     let all = environment(setting).into_iter().filter(|(name, _)| may_count(&name.to_string_lossy()));
     all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
 }
@@ -136,22 +273,6 @@ fn has_turned(own: &Own, name: &Path) -> bool {
     let Ok(name) = path::absolute(name) else { return false };
     let is_own = |it: &Path| own.has_logged(it) || own.children.have_made(it);
     is_own(&name) || links_of(&name).iter().any(|(link, _)| is_own(link.as_ref()))
-}
-
-fn add_sources<'a>(premises: &mut Premises, readings: impl Iterator<Item = &'a Reading>, named: &Targets) {
-    let names = named.keys().flat_map(path::absolute);
-    let named = BTreeSet::from_iter(names.chain(named.values().cloned()));
-    for Reading { place, target, version, .. } in readings {
-        let at = |path: &Path| Place { disks: place.disks, path: path.into() };
-        let target = Path::new(target);
-        if named.contains(target) || named.contains(place.path()) || is_own_module(target) {
-            premises.add_source(at(target), *version);
-        } else if let Some(module) = module_of(target).filter(|it| is_own_module(it))
-            && let Some(version) = version_of(&module)
-        {
-            premises.add_source(at(&module), version);
-        }
-    }
 }
 
 /// Installed modules are like the system's libraries, of which each machine has its own.
@@ -171,9 +292,9 @@ fn is_named(path: &Path, premises: &Premises, now: &Targets) -> bool {
     is_own_module(path) || premises.targets.values().any(|it| it == path) || now.values().any(|it| it == path)
 }
 
-/// Whether it is neither installed nor among what tools keep for themselves. The working directory may lie in a hidden one.
-fn is_among_users_files(path: &Path) -> bool {
-    let is_tools = |part: &std::ffi::OsStr| part.as_bytes().starts_with(b".") || part == "__pycache__";
+/// Whether it is neither installed nor among what tools keep for themselves. The working directory may lie among those.
+pub(super) fn is_among_users_files(path: &Path) -> bool {
+    let is_tools = |part: &std::ffi::OsStr| is_listed(OF_TOOLS, part.as_bytes());
     let rest = FIRST_DIRECTORY.iter().flat_map(|it| it.ancestors()).find_map(|it| path.strip_prefix(it).ok());
     !rest.unwrap_or(path).iter().any(is_tools) && !is_pythons(path) && !is_installed(path)
 }
@@ -184,86 +305,80 @@ fn module_of(cached: &Path) -> Option<PathBuf> {
     Some(folder.join(cached.file_prefix()?).with_extension("py"))
 }
 
+/// A file that has no hash must have kept its time.
 fn differs(path: &Path, then: &Version) -> io::Result<bool> {
     let status = fs::metadata(path)?;
     Ok(status.is_file()
         && !is_untouched(&status, then)
-        && (status.len() != then.length || begins_with(path, then)? == Some(false)))
+        && (status.len() != then.length || !begins_with(path, then)?.unwrap_or(has_time_of(&status, then)?)))
 }
 
-/// Fails if a source has changed that is on this member's disks, or on those of no member.
-fn check_sources(
+/// A source that has changed, among those that this member sees. Once the job has ended, none may grow.
+pub(super) fn changed_source(
+    term: &impl Driver,
+    setting: &Setting,
     Heritage { manifest, undo }: &Heritage,
-    me: Peer,
-    members: &[Peer],
-    now: &Targets,
-) -> Result<(), String> {
-    let own = Own::of(undo);
+) -> Option<PathBuf> {
+    let (own, now) = (Own::of(undo), targets(setting));
     // What the job has read or changed since the checkpoint is judged by the log.
     let read = BTreeSet::from_iter(readings(undo.records()).map(|it| &it.target));
-    for (place, version) in &manifest.premises.sources {
-        let is_others = |disks| disks != me.disks && members.iter().any(|it| it.disks == disks);
-        let is_excused =
-            place.disks.is_some_and(is_others) || read.contains(&place.path) || own.has_logged(place.path());
+    manifest.premises.sources.iter().find_map(|(place, version)| {
         let is_kept_up = |status: fs::Metadata| {
             own.has_linked(&status)
                 || own.children.have_left(place.path())
                 || status.len() > version.length
+                    && manifest.ending.is_none()
                     && begins_with(place.path(), version).is_ok_and(|it| it != Some(false))
         };
-        let is_excused = is_excused
-            || !is_named(place.path(), &manifest.premises, now)
-                && fs::metadata(place.path()).is_ok_and(is_kept_up);
+        if !is_seen_by(term, place)
+            || read.contains(&place.path)
+            || own.has_logged(place.path())
+            || !is_named(place.path(), &manifest.premises, &now)
+                && fs::metadata(place.path()).is_ok_and(is_kept_up)
+        {
+            return None;
+        }
         let arguments = manifest.premises.targets.iter().filter(|it| *it.1 == place.path);
         let links = arguments.map(|it| PathBuf::from(it.0)).filter(|it| !has_turned(&own, it));
-        let mut names = iter::once(place.path().to_owned()).chain(links);
         // One that is gone or closed, as a staged input may be, asks no other question.
-        if !is_excused && let Some(name) = names.find(|it| differs(it, version).unwrap_or(false)) {
-            return Err(format!(
-                "{} has changed since the program read it, and the job would go on with the old one; put that back, or \
-                 remove --data to start anew, or set {TRUST_VARIABLE}=1",
-                name.display()
-            ));
-        }
-    }
-    Ok(())
+        iter::once(place.path().to_owned()).chain(links).find(|it| differs(it, version).unwrap_or(false))
+    })
 }
 
-/// Fails if this command has another value for a variable that the program names.
-fn check_variables(then: &Premises, setting: &Setting) -> Result<(), String> {
-    let now = variables(setting);
+/// At the first member: a variable that the program names, and for which this command has another value.
+pub(super) fn changed_variable(
+    term: &impl Driver,
+    setting: &Setting,
+    heritage: &Heritage,
+) -> Option<OsString> {
+    let (then, now) = (&heritage.manifest.premises, variables(setting));
     let changed = now.keys().chain(then.variables.keys()).filter(|&it| now.get(it) != then.variables.get(it));
     let changed = Vec::from_iter(changed);
-    if changed.is_empty() {
-        return Ok(());
+    if changed.is_empty() || term.place() != 0 {
+        return None;
     }
-    let refusal = |name: &OsString| {
-        Err(format!(
-            "the variable {} is not as it was, and the job would go on with the old value; give it that, or remove \
-                 --data to start anew, or set {TRUST_VARIABLE}=1",
-            name.display()
-        ))
-    };
     let is_asked_for = |name: &[u8]| {
         marks_of_variable(name).iter().all(|it| then.asked.contains(it))
             && !OF_THE_MACHINE.iter().any(|it| name.ends_with(it.as_bytes()))
     };
-    if let Some(name) = changed.iter().find(|it| is_asked_for(it.as_bytes())) {
-        return refusal(name);
+    if let Some(&name) = changed.iter().find(|it| is_asked_for(it.as_bytes())) {
+        return Some(name.clone());
     }
     let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]);
-    let scripts = then.sources.iter().filter(|it| it.1.length <= SMALL_BYTES).map(|it| it.0.path());
-    let texts = program.iter().map(PathBuf::as_path).chain(scripts).flat_map(fs::read);
+    let small = then.sources.iter().filter(|it| it.1.length <= SMALL_BYTES).map(|it| it.0.path());
+    let (scripts, others): (Vec<_>, Vec<_>) = small.partition(|it| is_named(it, then, &Targets::new()));
+    let paths =
+        program.iter().map(PathBuf::as_path).chain(scripts).chain(others.into_iter().take(SEARCHED_INPUTS));
     // The text of `python -c` is an argument.
-    for text in texts.chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())) {
-        // An interpreter has thousands of words, and reads none of them but its own.
-        let start = if memchr::memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
-        let mut candidates = changed.iter().filter(|it| it.as_bytes().starts_with(start.as_bytes()));
-        if let Some(name) = candidates.find(|it| names(&text, it.as_bytes())) {
-            return refusal(name);
-        }
-    }
-    Ok(())
+    paths.flat_map(fs::read).chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())).find_map(
+        |text| {
+            // An interpreter has thousands of words, and reads none of them but its own.
+            let start =
+                if memchr::memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
+            let mut candidates = changed.iter().filter(|it| it.as_bytes().starts_with(start.as_bytes()));
+            candidates.find(|it| names(&text, it.as_bytes())).map(|&it| it.clone())
+        },
+    )
 }
 
 /// A linker may make a string the end of another, and Fortran's follow each other with no gap. But a name as short as `CC`

@@ -21,7 +21,7 @@ pub fn add_versions(files: &mut Lengths, earlier: &Lengths) {
 }
 
 /// Whether a file may lack some of the bytes of this version. Others may have added to it.
-fn may_differ(path: &Path, then: &Version) -> io::Result<bool> {
+pub(super) fn may_differ(path: &Path, then: &Version) -> io::Result<bool> {
     let status = fs::metadata(path)?;
     if is_untouched(&status, then) {
         return Ok(false);

@@ -42,7 +42,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
     }
 
-    fn vote_again<T>(&self, cause: String) -> Result<T, Over> {
+    pub(super) fn vote_again<T>(&self, cause: String) -> Result<T, Over> {
         self.term.fail(cause);
         Err(Over)
     }

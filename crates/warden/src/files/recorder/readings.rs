@@ -102,7 +102,8 @@ impl Recorder {
     /// Hashes a piece of an input, and gives its record if that was the last. It asks for a checkpoint if the file has been touched. No file is open once this has returned, since
     /// that would keep a folder on a file server from being removed.
     pub fn hash_more(&mut self) -> Vec<Record> {
-        let is_wanted = |it: &Reading| !self.has_given_up && !self.known.contains_key(Path::new(&it.target));
+        let is_needed = self.needs_readings();
+        let is_wanted = |it: &Reading| is_needed && !self.known.contains_key(Path::new(&it.target));
         let Some(reading) = self.unhashed.pop_front().filter(is_wanted) else { return Vec::new() };
         let (target, then) = (Path::new(&reading.target), reading.version);
         // One that has grown is hashed on for the sake of later readings.
@@ -118,6 +119,11 @@ impl Recorder {
             _ => {}
         }
         Vec::new()
+    }
+
+    /// With `--data` they are premises of the next checkpoint, even if the job cannot go back to the last.
+    fn needs_readings(&self) -> bool {
+        !self.has_given_up || self.stashes.data.is_some()
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -196,7 +202,7 @@ impl Recorder {
                 path.display()
             ));
             return;
-        } else if self.is_jobs(target) || is_systems(target) || self.has_given_up {
+        } else if self.is_jobs(target) || is_systems(target) || !self.needs_readings() {
             return;
         }
         let seen = self.seen_now();

@@ -1,0 +1,61 @@
+//! Whether a job that has ended with 0 would give the same again. Only then may its command end with 0 and run nothing.
+//!
+//! Why it is safe. To run the program anew is always right, since a native command would. So whatever it has read, looked for or written
+//! counts, and whatever is in doubt has changed.
+
+use super::looks::{answer_of, is_alike, list};
+use super::premises::{self, is_among_users_files};
+use super::written::may_differ;
+use lockclock_launch::setting::Setting;
+use lockclock_protocol::restart::{Answer, Driver, Heritage, Manifest, Place, Question};
+use lockclock_sys::warden::Measure;
+use std::collections::BTreeSet;
+use std::fs::{self, Metadata};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Something that has changed since, as far as this member can see.
+pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Option<String> {
+    let Manifest { files, premises: then, .. } = &heritage.manifest;
+    let is_here = |place: &Place| premises::is_seen_by(term, place);
+    let mut outputs = files.iter().filter(|it| is_here(it.0));
+    let is_changed = |path: &Path, length: &lockclock_protocol::restart::Length| match length.version {
+        Some(version) => {
+            may_differ(path, &version).unwrap_or(true)
+                || length.is_own && fs::metadata(path).is_ok_and(|it| it.len() > version.length)
+        }
+        None => path.symlink_metadata().is_err(),
+    };
+    let (ends, data) = (setting.ends.outputs(), setting.data.as_ref().map(|it| &*it.path));
+    let own =
+        BTreeSet::from_iter(files.keys().map(Place::path).chain(ends.iter().map(|it| &**it)).chain(data));
+    let mut looks = then.looks.iter().filter(|((place, _), _)| is_here(place) && !own.contains(place.path()));
+    let path = (then.unsteady.first().map(|it| it.path().into()))
+        .or_else(|| premises::changed_source(term, setting, heritage))
+        .or_else(|| outputs.find(|(place, it)| is_changed(place.path(), it)).map(|it| it.0.path().into()))
+        .or_else(|| {
+            let found = looks.find(|((place, question), it)| differs(place.path(), *question, it, &own));
+            found.map(|((place, _), _)| place.path().into())
+        });
+    match path {
+        Some(path) => Some(format!("{} has changed", path.display())),
+        None => premises::changed_variable(term, setting, heritage)
+            .map(|name| format!("the variable {} has changed", name.display())),
+    }
+}
+
+/// Whether a question has another answer now, but for the job's `own` files.
+fn differs(path: &Path, question: Question, then: &Answer, own: &BTreeSet<&Path>) -> bool {
+    if let Answer::Entries(then) = then {
+        let Ok(now) = list(path) else { return true };
+        let names = then.keys().chain(now.keys()).filter(|&it| then.contains_key(it) != now.contains_key(it));
+        return names.map(|it| path.join(it)).any(|it| is_among_users_files(&it) && !own.contains(&*it));
+    }
+    let measure =
+        |it: Metadata| Measure { mode: it.mode(), length: it.len(), modified: (it.mtime(), it.mtime_nsec()) };
+    match if question == Question::Name { fs::symlink_metadata(path) } else { fs::metadata(path) } {
+        Err(error) if ![ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => true,
+        now => !is_alike(then, &answer_of(now.ok().map(measure))),
+    }
+}
