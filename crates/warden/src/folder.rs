@@ -7,6 +7,7 @@
 
 use super::keepers::{Keepers, Search};
 use super::label::Label;
+use super::sightings::{self, Sighting};
 use super::writes::{Paced, Writes};
 use lockclock_launch::terminal::say;
 use lockclock_node::claim::{Claim, FolderError};
@@ -35,12 +36,16 @@ pub struct Folder {
     machine: u16,
     /// Those that it has read besides, of machines that had other places then.
     adopted: Mutex<Vec<Claim>>,
+    /// With `--resume`: all the used ones that it has seen, before it has read any.
+    sightings: OnceLock<Vec<Sighting>>,
     pub writes: Writes,
     pub label: Label,
     search: Mutex<Search>,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
 }
+
+pub(super) const ENTRY_HEADER: usize = 8 + 8 + 32;
 
 /// An entry is its length, that with every bit flipped, a hash, and the bytes.
 fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
@@ -50,7 +55,7 @@ fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
     file.write_all(&bytes)
 }
 
-fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
+pub(super) fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
     let (mut lengths, mut hash) = ([[0; 8]; 2], [0; 32]);
     file.read_exact(lengths.as_flattened_mut()).and_then(|()| file.read_exact(&mut hash))?;
     let [length, flipped] = lengths.map(u64::from_le_bytes);
@@ -74,9 +79,18 @@ fn is_unwritten(file: &mut (impl Read + Seek), start: u64) -> io::Result<bool> {
 
 impl Folder {
     pub fn open(data: &Path, machine: u16, label: Label) -> Result<Self, FolderError> {
-        let (claim, (adopted, writes, origin)) =
+        let (claim, (adopted, sightings, writes, origin)) =
             (Claim::take(data.join(format!("{MACHINE}{machine}")))?, Default::default());
-        Ok(Self { claim, machine, adopted, writes, label, search: Mutex::new(Search::new()), origin })
+        Ok(Self {
+            claim,
+            machine,
+            adopted,
+            sightings,
+            writes,
+            label,
+            search: Mutex::new(Search::new()),
+            origin,
+        })
     }
 
     pub fn search(&self) -> MutexGuard<'_, Search> {
@@ -111,6 +125,7 @@ impl Folder {
             file => BufReader::new(file.inspect_err(warn).ok()?),
         };
         let header = next::<(Label, u64)>(&mut file);
+        self.writes.note_progress();
         let origin =
             header.map(|(label, origin)| self.label.objection(&label, claim.path()).map_or(Ok(origin), Err));
         let read = match origin {
@@ -190,16 +205,10 @@ impl Folder {
         })
     }
 
-    /// All that an earlier job has left for this machine, which is one of so many.
+    /// All that an earlier job has left for this machine, which is one of so many. To be called under [watch](Writes::watch).
     pub fn saved(&self, machines: u16, wants_earlier: bool, may_be_new: bool) -> Saved {
         let mut adopted = self.adopted.lock().expect("a panic aborts");
-        // One that is in use is being read by its own machine.
-        let warn = |error: &FolderError| {
-            if !matches!(error, FolderError::InUse(_)) {
-                say(error);
-            }
-        };
-        adopted.extend(self.orphans(machines).into_iter().flat_map(|it| Claim::take(it).inspect_err(warn)));
+        adopted.extend(self.adopt(machines));
         let claims = || [&self.claim].into_iter().chain(&*adopted);
         let progress =
             |(incarnation, it): &(u32, Heritage)| (*incarnation, it.manifest.id, it.undo.records().count());
@@ -231,22 +240,31 @@ impl Folder {
         }
     }
 
-    /// The other folders of `--data` that this machine is to read, since the host list has changed.
+    /// Locks the other folders of `--data` that this machine is to read, since the machines have changed places.
     ///
-    /// On a shared disk, those beyond the end of the list are dealt round. A machine that finds just one folder, and not
-    /// under its own number, has a disk of its own. That is unless the others' are all missing, and then the lock decides.
-    fn orphans(&self, machines: u16) -> Vec<PathBuf> {
-        let data = self.claim.data();
-        let number = |entry: fs::DirEntry| {
-            let number = entry.file_name().to_str()?.strip_prefix(MACHINE)?.parse::<u16>().ok()?;
-            entry.path().join(HERITAGE).exists().then_some(number)
+    /// On a shared disk, those beyond the end of the list are dealt round. It also takes any that is ahead of its own, as on a disk of
+    /// its own where it has had another number. One that is in use is being read by its own machine, or else [stops the job](Self::later_than).
+    fn adopt(&self, machines: u16) -> Vec<Claim> {
+        let all =
+            self.sightings.get_or_init(|| sightings::look(self.claim.data(), || self.writes.note_progress()));
+        let own = all.iter().find(|it| it.number == self.machine);
+        let take = |other: &Sighting| {
+            self.writes.note_progress();
+            let is_dealt = other.number >= machines && other.number % machines == self.machine;
+            let claim = if is_dealt || all.len() == 1 {
+                Claim::take(other.path.clone())
+            } else {
+                (other.incarnation() > own.and_then(Sighting::incarnation))
+                    .then(|| Claim::try_take(other.path.clone()))?
+            };
+            claim.inspect_err(|it| _ = (!matches!(it, FolderError::InUse(_))).then(|| say(it))).ok()
         };
-        let used = Vec::from_iter(fs::read_dir(data).into_iter().flatten().flatten().filter_map(number));
-        let is_for_me = |&&number: &&u16| {
-            number != self.machine
-                && (used.len() == 1 || number >= machines && number % machines == self.machine)
-        };
-        used.iter().filter(is_for_me).map(|number| data.join(format!("{MACHINE}{number}"))).collect()
+        all.iter().filter(|it| it.number != self.machine).filter_map(take).collect()
+    }
+
+    /// A folder in which the job had come as far as this incarnation. That follows all that its members have read, so none has read this.
+    pub fn later_than(&self, incarnation: &Incarnation) -> Option<&Path> {
+        self.sightings.get()?.iter().find(|it| it.has_reached(incarnation)).map(|it| &*it.path)
     }
 
     /// With the last incarnation that this machine was in.
@@ -274,6 +292,7 @@ impl Folder {
             self.read(claim, &name, |file| {
                 while !file.fill_buf()?.is_empty() {
                     shares.take(next(file)?);
+                    self.writes.note_progress();
                 }
                 Ok(())
             });

@@ -455,6 +455,16 @@ impl Host for Machine {
             let host = term.host(term.me());
             return Err(Failure::Obstacle(format!("--data on {host} holds another job; move that away")));
         }
+        let is_opening = term.rules().is_resuming && !term.with(|state| state.logic.outlet.has_begun)?;
+        if let Some(later) =
+            term.warden.folder.iter().filter(|_| is_opening).find_map(|it| it.later_than(incarnation))
+        {
+            return Err(Failure::Obstacle(format!(
+                "{} on {} is newer than any folder that could be had, and a running job may be using it; stop that job",
+                later.display(),
+                term.host(term.me())
+            )));
+        }
         // The others have read their disks, but only this machine's may say how much output has been shown.
         let id = heritage.manifest.id;
         let is_earlier_jobs = id != CheckpointId::default() && id.founder != incarnation.founder.boot;

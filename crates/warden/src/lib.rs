@@ -51,6 +51,7 @@ mod pace;
 mod process;
 mod relay;
 mod run;
+mod sightings;
 mod state;
 mod steering;
 mod streams;

@@ -190,7 +190,8 @@ impl Warden {
             self.wait(Duration::MAX, |state| is_formed(state).then_some(()));
             let wants_earlier = self.setting.checkpoints.is_some_and(|it| it.wants_earlier);
             let may_be_new = self.setting.data.iter().any(|it| it.may_be_new);
-            let saved = folder.saved(self.setting.job.machines, wants_earlier, may_be_new);
+            let saved =
+                folder.writes.watch(|| folder.saved(self.setting.job.machines, wants_earlier, may_be_new));
             if self.setting.variable(super::files::TRUST_VARIABLE).is_some() {
                 folder.search().forgive();
             }

@@ -1,4 +1,4 @@
-//! Watching a warden's writes to `--data`. A disk that hangs never says so, and a slow one must not be taken for that.
+//! Watching a warden's writes to `--data`, and its reading of that. A disk that hangs never says so, and a slow one must not be taken for that.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -26,11 +26,12 @@ impl Writes {
         self.0.lock().expect("a panic aborts")
     }
 
-    fn note_progress(&self) {
+    /// To be used within [`Self::watch`].
+    pub fn note_progress(&self) {
         self.all().insert(thread::current().id(), Instant::now());
     }
 
-    /// Does some writing.
+    /// Does some writing or reading.
     pub fn watch<T>(&self, write: impl FnOnce() -> T) -> T {
         self.note_progress();
         let outcome = write();

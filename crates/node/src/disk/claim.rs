@@ -63,7 +63,7 @@ fn open_in(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
 }
 
 impl Held {
-    fn take(path: &Path) -> io::Result<Self> {
+    fn take(path: &Path, patience: Duration) -> io::Result<Self> {
         let directory =
             File::from(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
         let user = Self::user_in(&directory)?;
@@ -74,9 +74,7 @@ impl Held {
         loop {
             match lock.try_lock() {
                 Ok(()) => return Ok(Self { directory, user, lock }),
-                Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
-                    std::thread::sleep(LOCK_POLL)
-                }
+                Err(TryLockError::WouldBlock) if start.elapsed() < patience => std::thread::sleep(LOCK_POLL),
                 Err(TryLockError::WouldBlock) => return Err(ErrorKind::WouldBlock.into()),
                 Err(TryLockError::Error(error)) => {
                     return Err(io::Error::other(format!("its file system cannot lock a file ({error})")));
@@ -107,7 +105,16 @@ impl Held {
 impl Claim {
     /// Locks the folder, if it exists.
     pub fn take(path: PathBuf) -> Result<Self, FolderError> {
-        let held = match Held::take(&path) {
+        Self::take_within(path, LOCK_PATIENCE)
+    }
+
+    /// The same, without waiting.
+    pub fn try_take(path: PathBuf) -> Result<Self, FolderError> {
+        Self::take_within(path, Duration::ZERO)
+    }
+
+    fn take_within(path: PathBuf, patience: Duration) -> Result<Self, FolderError> {
+        let held = match Held::take(&path, patience) {
             Ok(held) => held.into(),
             Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(FolderError::InUse(path)),
@@ -211,7 +218,7 @@ impl Claim {
 
     fn make(&self) -> io::Result<Held> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
-        match Held::take(&self.path) {
+        match Held::take(&self.path, LOCK_PATIENCE) {
             Ok(held) if held.names()?.is_empty() => Ok(held),
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
             _ => Err(io::Error::other("another job has begun to use it")),

@@ -134,13 +134,15 @@ impl Holders {
     }
 }
 
-/// One for each share, given the machines that saved them. Those that have joined relieve the others. An error names those that are on none of these machines.
+/// One for each share, given the machines that saved them. Those that have joined relieve the others, and so do the idle ones
+/// of a job that `is_resumed`. An error names those that are on none of these machines.
 pub(super) fn deal(
     machines: &[(Peer, Holding)],
     checkpoint: CheckpointId,
     savers: &[Peer],
     copies: usize,
     changes: &Changes,
+    is_resumed: bool,
 ) -> Result<Vec<Keeping>, Vec<usize>> {
     let peers = Vec::from_iter(machines.iter().map(|(peer, _)| *peer));
     let mut found = vec![(Size::default(), Vec::new()); savers.len()];
@@ -156,7 +158,10 @@ pub(super) fn deal(
     }
     let mut rooms: Rooms = machines.iter().map(|(peer, has)| (*peer, Room::of(has, checkpoint))).collect();
     let mut runners = choose_runners(&peers, savers, &found, &mut rooms);
-    relieve(machines, &changes.joined, &found, &mut runners, &mut rooms);
+    let busy =
+        BTreeSet::from_iter(runners.iter().zip(&found).filter(|it| it.1.0.workers > 0).map(|it| *it.0));
+    let idle = Vec::from_iter(peers.iter().copied().filter(|it| !busy.contains(it)));
+    relieve(machines, if is_resumed { &idle } else { &changes.joined }, &found, &mut runners, &mut rooms);
     let mut shares = Vec::new();
     for ((Size { bytes, .. }, mut holders), runner) in found.iter().cloned().zip(runners) {
         let source = holders[0];

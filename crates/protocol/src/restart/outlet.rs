@@ -29,7 +29,7 @@ pub struct Outlet {
     /// What the job that this one resumes has left on its disk.
     pub(super) left: Showing,
     /// Whether it has recovered a checkpoint, which comes after all doubt that was left has been settled.
-    pub(super) has_begun: bool,
+    pub has_begun: bool,
     /// Its incarnation, and since which it has led every one.
     number: u32,
     pub(super) leads_since: Option<u32>,

@@ -253,7 +253,7 @@ impl Incarnation {
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
-        let shares = custody::deal(machines, checkpoint, &latest.savers, copies, &changes);
+        let shares = custody::deal(machines, checkpoint, &latest.savers, copies, &changes, latest.era > 0);
         // Files that no heritage goes with are not taken for this job's, and so forbid its start.
         let origin = self.common_origin(machines).map(|its| if latest.era == 0 { self.origin } else { its });
         let mut next = Self {

@@ -131,7 +131,7 @@ pub fn no_job_starts_afresh_beside_a_folder_that_one_machine_has_under_another_n
             outcome.is_err_and(|it| it.contains(&format!("{}7", kind.prefix()))),
             "it has started afresh"
         );
-        assert!(platters.iter().all(|it| *it.contents.borrow() == Default::default()));
+        assert!(platters.iter().all(|it| it.changes.get() == 0));
     }
 }
 

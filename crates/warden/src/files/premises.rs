@@ -18,6 +18,7 @@ use lockclock_protocol::restart::{
     Answer, Driver, Heritage, Place, Premises, Question, Reading, Record, UndoLog, Version,
 };
 use lockclock_sys::warden::{is_installed, marks_of_variable};
+use memchr::memmem;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -36,6 +37,9 @@ const OF_THE_MACHINE: [&str; 6] =
     ["_THREADS", "_VISIBLE_DEVICES", "_TMPDIR", "_TMP", "SCRATCH", "_CACHE_DIR"];
 /// The most letters of a name that is likely to be part of some word by chance.
 const SHORT_NAME: usize = 3;
+/// What a program has whose language keeps strings with no gap between them.
+const PACKERS: [&str; 8] =
+    ["/rustc/", "rust_panic", "libstdc++", "libc++", "_ZN", "fortran", "Fortran", "for_"];
 /// The most sources for which one member answers, and the most names that its looks have. Each checkpoint's manifest has them all.
 const MAX_SOURCES: usize = 100_000;
 const MAX_LOOKS: usize = 20_000;
@@ -373,22 +377,26 @@ pub(super) fn changed_variable(
     paths.flat_map(fs::read).chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())).find_map(
         |text| {
             // An interpreter has thousands of words, and reads none of them but its own.
-            let start =
-                if memchr::memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
+            let start = if memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
             let mut candidates = changed.iter().filter(|it| it.as_bytes().starts_with(start.as_bytes()));
             candidates.find(|it| names(&text, it.as_bytes())).map(|&it| it.clone())
         },
     )
 }
 
-/// A linker may make a string the end of another, and Fortran's follow each other with no gap. But a name as short as `CC`
-/// is part of too many words, so that must stand alone.
+/// A script has whole words. In a program, a linker may make a string the end of another, and the strings of Rust, C++ and Fortran follow
+/// each other with no gap. But a name as short as `CC` is part of too many words, so that must stand alone.
 fn names(text: &[u8], name: &[u8]) -> bool {
-    let stands_alone = |at: usize| {
-        text[..at].last().is_some_and(|it| b"\0\"'${".contains(it))
-            && text.get(at + name.len()).is_none_or(|it| !it.is_ascii_alphanumeric() && *it != b'_')
-    };
-    memchr::memmem::find_iter(text, name).any(|at| name.len() > SHORT_NAME || stands_alone(at))
+    let is_program = text.starts_with(b"\x7fELF");
+    let is_packed = || is_program && PACKERS.iter().any(|it| memmem::find(text, it.as_bytes()).is_some());
+    let is_of_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+    memmem::find_iter(text, name).any(|at| {
+        let (before, ends_word) = (text[..at].last(), !text.get(at + name.len()).is_some_and(is_of_word));
+        if name.len() <= SHORT_NAME {
+            return ends_word && before.is_some_and(|it| b"\0\"'${".contains(it));
+        }
+        ends_word && (is_program || !before.is_some_and(is_of_word)) || is_packed()
+    })
 }
 
 #[cfg(test)]
@@ -397,8 +405,14 @@ mod tests {
 
     #[test]
     fn a_short_name_counts_only_where_it_stands_alone() {
-        let text = b"GCC: 12\0NZ\0SNAPSHOT\0environ['NX'] $DT \"NYQUIST\"";
+        let text = b"\x7fELF GCC: 12\0NZ\0SNAPSHOT\0environ['NX'] $DT \"NYQUIST\"";
         let found = ["CC", "NZ", "SHOT", "NX", "DT", "NY"].map(|name| names(text, name.as_bytes()));
         assert_eq!(found, [false, true, true, true, true, false]);
+    }
+
+    #[test]
+    fn a_longer_one_is_sought_within_words_only_where_strings_have_no_gaps() {
+        let texts = ["print('UPDATED')", "UPDATE", "$DATE", "\x7fELF UPDATED\0", "\x7fELF /rustc/ UPDATED"];
+        assert_eq!(texts.map(|it| names(it.as_bytes(), b"DATE")), [false, false, true, false, true]);
     }
 }

@@ -71,9 +71,12 @@ impl Surroundings {
         let pending = Signals(threads::own_pending() | if is_rank() { threads::pending() } else { 0 });
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
         // A fast timer runs out in every pause. Its signal has no more to it than its number, so it can be kept.
+        // But one that would only kill the copy is no such timer's.
+        let may_keep = |kind: usize, signal| action(signal)[0] != libc::SIG_DFL || intervals[kind] != [0; 4];
         let expired = Vec::from_iter(
-            TIMERS_SIGNALS
-                .into_iter()
+            (0..)
+                .zip(TIMERS_SIGNALS)
+                .filter_map(|(kind, signal)| may_keep(kind, signal).then_some(signal))
                 .filter(|&it| pending.without(it).0 != pending.0 && is_pending_for_process(it)),
         );
         let pending = expired.iter().fold(pending, |pending, &signal| pending.without(signal));

@@ -1,1 +1,0 @@
-../../../harness/steps.c
