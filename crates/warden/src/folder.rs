@@ -245,8 +245,9 @@ impl Folder {
     /// On a shared disk, those beyond the end of the list are dealt round. It also takes any that is ahead of its own, as on a disk of
     /// its own where it has had another number. One that is in use is being read by its own machine, or else [stops the job](Self::later_than).
     fn adopt(&self, machines: u16) -> Vec<Claim> {
-        let all =
-            self.sightings.get_or_init(|| sightings::look(self.claim.data(), || self.writes.note_progress()));
+        let all = self
+            .sightings
+            .get_or_init(|| sightings::look(self.claim.data(), self.machine, || self.writes.note_progress()));
         let own = all.iter().find(|it| it.number == self.machine);
         let take = |other: &Sighting| {
             self.writes.note_progress();

@@ -460,7 +460,7 @@ impl Host for Machine {
             term.warden.folder.iter().filter(|_| is_opening).find_map(|it| it.later_than(incarnation))
         {
             return Err(Failure::Obstacle(format!(
-                "{} on {} is newer than any folder that could be had, and a running job may be using it; stop that job",
+                "{} on {} is newer than any folder that could be had; stop the job that is using it, or move it away if it is damaged",
                 later.display(),
                 term.host(term.me())
             )));

@@ -50,13 +50,13 @@ fn read_start(folder: &Path) -> Option<(u64, u32)> {
     Some((origin, postcard::take_from_bytes(&bytes[ENTRY_HEADER..]).ok()?.0))
 }
 
-/// All in `data`. It notes its progress after each.
-pub fn look(data: &Path, note_progress: impl Fn()) -> Vec<Sighting> {
+/// All in `data`. It notes its progress after each, and waits for as long as it takes for this machine's `own`.
+pub fn look(data: &Path, own: u16, note_progress: impl Fn()) -> Vec<Sighting> {
     let sight = |entry: fs::DirEntry| {
         let number = entry.file_name().to_str()?.strip_prefix(Kind::Checkpoints.prefix())?.parse().ok()?;
         let (path, (sender, answer)) = (entry.path(), mpsc::channel());
         threads::spawn(move || _ = sender.send(path.join(HERITAGE).exists().then(|| read_start(&path))));
-        let start = answer.recv_timeout(PATIENCE).ok();
+        let start = answer.recv_timeout(if number == own { Duration::MAX } else { PATIENCE }).ok();
         note_progress();
         Some(Sighting { number, path: entry.path(), start: start?? })
     };

@@ -526,10 +526,10 @@ fn a_running_jobs_folders_are_not_resumed() {
     let job = Stoppable::stopped("20");
     let running = job.start(&format!("--resume {NO_CHECKPOINTS}"));
     eventually("it to run", || job.sandbox.status()?["nodes"][0]["workers"][0].as_u64());
-    // Its folders stay as they are once it has logged that it polls its gate. Only that record lacks the gate's real name.
+    // Its folders stay as they are once it has logged that it polls its gate. Only that record and the checkpoint's premises lack the gate's real name.
     let polls = r#"count() { grep -aoF "$1" $log | wc -l; }
         for log in data/*/heritage; do echo $(($(count cluster/../go) - $(count "$(pwd -P)/go"))); done | sort -u"#;
-    eventually("it to poll", || (job.shell(polls) == "1\n").then_some(()));
+    eventually("it to poll", || (job.shell(polls) == "2\n").then_some(()));
     job.assert_refused("--resume", "in use by a running job");
     job.shell("touch go");
     running.finish().success();

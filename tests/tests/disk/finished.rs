@@ -68,7 +68,7 @@ fn a_finished_job_runs_anew_once_an_input_has_changed() {
         ("echo 7 >> model", "model has changed", 6),
         ("echo 1 > extra", "extra has changed", 7),
         ("echo 1 > shots/b", "shots has changed", 8),
-        ("echo 2 > input", "standard input has changed", 9),
+        ("echo 2 > input", "another standard input", 9),
         ("echo ADDEND_1=1 > variables", "ADDEND_1 has changed", 10),
     ]);
     assert_eq!(job.shell("wc -l < output"), "8\n");

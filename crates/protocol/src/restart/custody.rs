@@ -335,8 +335,15 @@ mod tests {
             let holding = Holding { room: Some(room * BYTES), ..Holding::default() };
             machines.push((Peer { machine: 5, ..Peer::default() }, holding));
         }
-        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0])), 2, &Changes::default())
-            .unwrap()
+        deal(
+            &machines,
+            id,
+            &Vec::from_iter(layout.iter().map(|holders| holders[0])),
+            2,
+            &Changes::default(),
+            false,
+        )
+        .unwrap()
     }
 
     #[test]
@@ -353,7 +360,7 @@ mod tests {
         changes.joined.push(peers[3]);
         for is_lossless in [false, true] {
             changes.is_lossless = is_lossless;
-            let shares = deal(&machines, id, &savers, 2, &changes).unwrap();
+            let shares = deal(&machines, id, &savers, 2, &changes, false).unwrap();
             assert_eq!(shares.iter().all(|it| it.holders.len() >= 2), is_lossless);
         }
     }

@@ -3,7 +3,7 @@
 //! Why it is safe. To run the program anew is always right, since a native command would. So whatever it has read, looked for or written
 //! counts, and whatever is in doubt has changed.
 
-use super::looks::{answer_of, is_alike, list};
+use super::looks::{answer_of, list};
 use super::premises::{self, is_among_users_files};
 use super::written::may_differ;
 use lockclock_launch::setting::Setting;
@@ -45,6 +45,12 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     }
 }
 
+/// The kind of what was found, and the length of a file. To touch a file changes no input.
+fn outline(answer: &Answer) -> Option<(u32, u64)> {
+    let &Answer::Found { mode, length, .. } = answer else { return None };
+    Some((mode & libc::S_IFMT, if mode & libc::S_IFMT == libc::S_IFREG { length } else { 0 }))
+}
+
 /// Whether a question has another answer now, but for the job's `own` files.
 fn differs(path: &Path, question: Question, then: &Answer, own: &BTreeSet<&Path>) -> bool {
     if let Answer::Entries(then) = then {
@@ -56,6 +62,6 @@ fn differs(path: &Path, question: Question, then: &Answer, own: &BTreeSet<&Path>
         |it: Metadata| Measure { mode: it.mode(), length: it.len(), modified: (it.mtime(), it.mtime_nsec()) };
     match if question == Question::Name { fs::symlink_metadata(path) } else { fs::metadata(path) } {
         Err(error) if ![ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => true,
-        now => !is_alike(then, &answer_of(now.ok().map(measure))),
+        now => outline(then) != outline(&answer_of(now.ok().map(measure))),
     }
 }

@@ -73,7 +73,9 @@ impl Surroundings {
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
         // A fast timer runs out in every pause. Its signal has no more to it than its number, so it can be kept.
         // But one that would only kill the copy is no such timer's.
-        let may_keep = |kind: usize, signal| action(signal)[0] != libc::SIG_DFL || intervals[kind] != [0; 4];
+        let may_keep = |kind: usize, signal| {
+            lockclock::runtime::action_of(signal).sa_sigaction != SIG_DFL || intervals[kind] != [0; 4]
+        };
         let expired = Vec::from_iter(
             (0..)
                 .zip(TIMERS_SIGNALS)

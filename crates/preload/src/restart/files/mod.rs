@@ -26,6 +26,7 @@ pub use writes::{Stores, storing, write_own};
 use super::{
     close_untrapped, effects, folders, inherited, inodes, is_active, locks, producers, reaping, termination,
 };
+use crate::base::asked_variables;
 use crate::base::context::{is_child, is_deputy};
 use crate::base::signal_set::Signals;
 use crate::base::signalfd;
@@ -89,6 +90,11 @@ pub fn before_call(call: SystemCall) {
         looks::before_call(call);
         inputs::before_call(call);
         stakes::before_call(call);
+        // The program may end without another checkpoint, and what it writes may follow from those.
+        let may_show = || call.number == SYS_exit_group || call.outlet().is_some();
+        if asked_variables::has_new() && super::termination::adjourns() && may_show() {
+            runtime::privately(tell_of_variables);
+        }
     }
 }
 
@@ -97,7 +103,11 @@ pub fn before_checkpoint() {
     looks::before_checkpoint();
     stakes::before_checkpoint();
     detours::before_checkpoint();
-    let marks = crate::base::asked_variables::take();
+    tell_of_variables();
+}
+
+fn tell_of_variables() {
+    let marks = asked_variables::take();
     if !marks.is_empty() {
         line::query(&FromWorker::Variables(marks));
     }

@@ -26,7 +26,7 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, manifest) = (self.term, &self.manifest);
         let what = match self.ask(Order::Review).await? {
             Err(what) => what,
-            Ok(_) if !self.has_same_input().await? => "its standard input has changed".into(),
+            Ok(_) if !self.has_same_input().await? => "it had another standard input".into(),
             Ok(_) => return Ok(()),
         };
         let cause = format!("the job in --data had ended, but {what}");
