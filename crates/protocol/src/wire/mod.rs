@@ -41,7 +41,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
-pub const VERSION: u16 = 7;
+pub const VERSION: u16 = 8;
 
 /// Pairs an agent's pending request with its answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

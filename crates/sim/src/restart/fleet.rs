@@ -109,6 +109,8 @@ impl Disk {
         self.shares.iter().for_each(|(&id, share)| share.pieces(id, None).0.for_each(|it| shares.take(it)));
         Saved {
             heritage: self.heritage.clone(),
+            // No warden has that boot.
+            origin: self.heritage.as_ref().map(|_| Ok(u64::MAX)),
             shares,
             shown: self.shown,
             showing: self.showing,

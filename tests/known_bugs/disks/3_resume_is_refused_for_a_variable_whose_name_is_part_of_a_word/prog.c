@@ -1,6 +1,0 @@
-#include "gate.h"
-
-int main(void) {
-    gate("one");
-    puts("RESTART FILE UPDATED");
-}
