@@ -14,6 +14,7 @@ mod durable;
 pub mod fences;
 pub mod finished;
 mod foreign;
+pub mod gates;
 pub mod given;
 pub mod guards;
 pub mod inodes;
