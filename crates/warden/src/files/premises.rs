@@ -75,7 +75,14 @@ pub fn gather(
     if setting.variable(TRUST_VARIABLE).is_some() {
         premises.has_unknown_inputs = true;
     } else {
-        let mut gatherer = Gatherer { premises: &mut premises, earlier, now: &now, own: &own, answers_for };
+        let mut gatherer = Gatherer {
+            premises: &mut premises,
+            earlier,
+            now: &now,
+            own: &own,
+            answers_for,
+            disks: term.me().disks,
+        };
         gatherer.inherit();
         gatherer.add_readings(undo);
         gatherer.drop_unsteady(manifest.cost.count as usize);
@@ -106,6 +113,8 @@ struct Gatherer<'a, F> {
     now: &'a Targets,
     own: &'a Own<'a>,
     answers_for: F,
+    /// Its own. What has just been read or looked at here may not have reached the member that answers for it.
+    disks: u64,
 }
 
 impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
@@ -116,6 +125,10 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     /// Whether the job itself, or a child of it, has changed this since the last checkpoint.
     fn is_own(&self, place: &Place) -> bool {
         self.own.has_logged(place.path()) || self.own.children.have_left(place.path())
+    }
+
+    fn was_known(&self, place: &Place) -> bool {
+        self.earlier.sources.contains_key(place) || self.earlier.unsteady.contains(place)
     }
 
     fn inherit(&mut self) {
@@ -144,14 +157,17 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     fn add_readings(&mut self, undo: &UndoLog) {
         let names = self.now.keys().flat_map(path::absolute);
         let named = BTreeSet::from_iter(names.chain(self.now.values().cloned()));
-        for Reading { place, target, version, .. } in readings(undo.outstanding()) {
+        for Reading { place, target, version, seen, .. } in readings(undo.outstanding()) {
             let (at, target) =
                 (|path: &Path| Place { disks: place.disks, path: path.into() }, Path::new(target));
             if named.contains(target) || named.contains(place.path()) || is_own_module(target) {
                 self.add(at(target), *version);
             } else if let Some(module) = module_of(target).filter(|it| is_own_module(it)) {
                 version_of(&module).into_iter().for_each(|version| self.add(at(&module), version));
-            } else if is_among_users_files(target) && (self.answers_for)(&at(target)) {
+            } else if is_among_users_files(target)
+                && ((self.answers_for)(&at(target))
+                    || seen.disks == self.disks && !self.was_known(&at(target)))
+            {
                 let sources = &self.premises.sources;
                 if sources.len() < MAX_SOURCES || sources.contains_key(&at(target)) {
                     self.add(at(target), *version);
@@ -187,12 +203,15 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     fn add_looks(&mut self, undo: &UndoLog) {
         let earlier = self.earlier.looks.iter().map(|((place, question), answer)| (place, *question, answer));
         let new = undo.outstanding().filter_map(|record| match record {
-            Record::Looked(it) if is_among_users_files(it.place.path()) => {
+            Record::Looked(it)
+                if is_among_users_files(it.place.path())
+                    && (it.seen.disks == self.disks || (self.answers_for)(&it.place)) =>
+            {
                 Some((&it.place, it.question, &it.answer))
             }
             _ => None,
         });
-        for (place, question, answer) in earlier.chain(new).filter(|it| (self.answers_for)(it.0)) {
+        for (place, question, answer) in earlier.filter(|it| (self.answers_for)(it.0)).chain(new) {
             if matches!(answer, Answer::Entries(_)) || !self.is_own(place) {
                 self.premises.looks.insert((place.clone(), question), answer.clone());
             }
