@@ -29,6 +29,11 @@ impl Surroundings {
         })
     }
 
+    /// The working directory.
+    pub fn directory(&self) -> &std::path::Path {
+        self.directory.as_ref()
+    }
+
     /// Makes them this process's, and gives the workers' environment.
     pub fn enter(self) -> anyhow::Result<Vec<(OsString, OsString)>> {
         env::set_current_dir(&self.directory).with_context(|| {

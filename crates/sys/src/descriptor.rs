@@ -27,13 +27,22 @@ pub fn passed_on() -> impl Iterator<Item = BorrowedFd<'static>> {
 
 /// The user at the other end of a local socket. rustix's `socket_peercred` fails for a peer in another namespace of ids, whose id reads as 0.
 pub fn peers_user(socket: impl AsFd) -> io::Result<Uid> {
+    peer_of(socket).map(|it| Uid::from_raw(it.uid))
+}
+
+/// Its process, unless that lies outside this one's namespace.
+pub fn peers_process(socket: impl AsFd) -> Option<rustix::process::Pid> {
+    rustix::process::Pid::from_raw(peer_of(socket).ok()?.pid)
+}
+
+fn peer_of(socket: impl AsFd) -> io::Result<libc::ucred> {
     let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
     let (number, mut length) = (socket.as_fd().as_raw_fd(), size_of_val(&peer) as libc::socklen_t);
     // SAFETY: the kernel writes no more than that length.
     match unsafe {
         libc::getsockopt(number, libc::SOL_SOCKET, libc::SO_PEERCRED, (&raw mut peer).cast(), &mut length)
     } {
-        0 => Ok(Uid::from_raw(peer.uid)),
+        0 => Ok(peer),
         _ => Err(io::Error::last_os_error()),
     }
 }

@@ -152,7 +152,7 @@ fn lose_head(warden: &Warden, number: u32) {
 
 fn detach(state: &mut State) -> io::Result<()> {
     (state.attachment.number, state.attachment.courier) = (state.attachment.number + 1, None);
-    state.logic.outlet.lose_reader();
+    state.logic.lose_reader();
     state.has_lost_input = true;
     streams::detach()
 }
@@ -207,25 +207,23 @@ fn answer(warden: &Arc<Warden>, start: &Start, mut stream: UnixStream, obey: Obe
     Some(())
 }
 
-/// Takes a [`Call`] on standard input, and answers it, or gives the three streams to a warden of this machine.
+/// Takes a [`Call`] on standard input, and describes each job that it may mean, or gives the three streams to a warden of this machine.
 pub fn reach() -> anyhow::Result<u8> {
     io::stdout().write_all(GREETING.as_bytes())?;
     let call: Call = lockclock_sys::warden::receive(io::stdin()).context("this is for `lockclock attach`")?;
-    let (own, connection) = (rustix::process::geteuid().as_raw(), std::env::var("SSH_CONNECTION").ok());
-    let sockets =
-        socket::find_as(KIND, Some(&call.name))?.into_iter().filter(|it| socket::owner(it) == Some(own));
+    let (sockets, connection) =
+        (socket::find_as(KIND, Some(&call.name))?, std::env::var("SSH_CONNECTION").ok());
     let mut refusal = format!("no job of yours called {} runs here", call.name);
-    for mut stream in sockets.filter_map(|it| socket::connect_to_owner(&it)) {
+    let mut described = std::collections::BTreeSet::new();
+    for mut stream in socket::connect_to_own(&sockets) {
         let answer =
             control::send(&stream, &(&call, &connection)).ok().and_then(|()| control::receive(&mut stream));
         match answer {
             None => {}
-            Some(Err(why)) => {
-                refusal = why;
-                break;
-            }
+            Some(Err(why)) => refusal = why,
             Some(Ok::<Description, _>(description)) if call.machine.is_none() => {
-                return Ok(control::send(io::stdout(), &description).map(|()| 0)?);
+                let is_new = described.insert(description.start.setting.id());
+                is_new.then(|| control::send(io::stdout(), &description)).transpose()?;
             }
             Some(Ok(_)) => {
                 let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
@@ -234,5 +232,5 @@ pub fn reach() -> anyhow::Result<u8> {
             }
         }
     }
-    Err(anyhow!(refusal))
+    if described.is_empty() { Err(anyhow!(refusal)) } else { Ok(0) }
 }

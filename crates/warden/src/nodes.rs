@@ -264,7 +264,13 @@ impl Drop for Borrowed {
 /// Tells the command how far the program has come in this term.
 pub fn note_stage(term: &Term, stage: Stage) {
     match term.warden.streams {
-        Streams::Heads => tell(&Up::Stage(term.incarnation.number, stage)),
+        Streams::Heads => {
+            if stage == Stage::Running && term.place() == 0 {
+                let members = term.incarnation.members.iter().map(|it| it.machine);
+                tell(&Up::Runs(term.incarnation.number, members.collect()));
+            }
+            tell(&Up::Stage(term.incarnation.number, stage));
+        }
         Streams::Own => signals::note_stage_in(term.incarnation.number, stage),
     }
 }

@@ -86,8 +86,15 @@ fn drain(warden: &Arc<Warden>, machine: u16, patience: Duration) -> Answer {
 
 fn join(warden: &Arc<Warden>) -> Answer {
     let asked_in = warden.with(|state| state.logic.number());
+    let poll = |state: &mut State| match state.disk_error.clone() {
+        Some(why) => {
+            state.logic.withdraw_join();
+            Some(Err(why))
+        }
+        None => state.logic.poll_join(asked_in),
+    };
     loop {
-        match warden.with(|state| (state.logic.poll_join(asked_in), has_ended(state))) {
+        match warden.with(|state| (poll(state), has_ended(state))) {
             (Some(answer), _) => return answer,
             (None, true) => return Err(HAS_ENDED.into()),
             (None, false) => std::thread::sleep(LOOK_GAP),

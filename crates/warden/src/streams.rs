@@ -48,6 +48,10 @@ pub enum Streams {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Down {
     Input(usize, ByteBuf, Rest),
+    /// Send what you have of the input, by [`Up::Input`]. A head that has taken over has none for the machines that it adds.
+    GiveInput,
+    /// No more will come, since the head that had it is lost.
+    InputLost,
     /// The answer to [`Up::WantsInput`].
     MoreInput(Result<ByteBuf, String>),
     Shown(u64),
@@ -96,6 +100,10 @@ pub enum Up {
     Progress(Progress),
     /// The program has come so far on this machine.
     Stage(u32, Stage),
+    /// A piece of the answer to [`Down::GiveInput`]. The last is empty.
+    Input(usize, ByteBuf, Rest),
+    /// The workers of this incarnation run, on these machines.
+    Runs(u32, Vec<u16>),
     /// The program has read so many bytes of its input.
     InputUsed(u64),
     /// It has read more than is kept, and wants what follows this offset.

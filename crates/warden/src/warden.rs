@@ -277,6 +277,11 @@ fn leave_as_spare(warden: &Warden) {
 fn obey_head(warden: &Arc<Warden>, state: &mut State, down: Down) {
     match down {
         Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
+        Down::GiveInput => {
+            let warden = warden.clone();
+            threads::spawn(move || input::give_to_head(&warden));
+        }
+        Down::InputLost => state.has_lost_input = true,
         Down::MoreInput(piece) => state.run.workers.feed.more = Some(piece),
         Down::Adjourn => {
             state.asked_to_stop.get_or_insert(lockclock_sys::warden::since_boot());

@@ -101,7 +101,9 @@ impl Task {
                     Ok(()) => Finding::fine("port", format!("{} is free", address.port())),
                     Err(error) => Finding::fatal(
                         "port",
-                        format!("cannot listen at {address}: {error}; choose another --port"),
+                        format!(
+                            "cannot listen at {address}, or on the next port: {error}; choose another --port"
+                        ),
                     ),
                 };
                 machine::examine().into_iter().chain([port]).collect()

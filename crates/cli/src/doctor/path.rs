@@ -21,10 +21,17 @@ const USUAL_MTUS: [usize; 3] = [1500, 1400, 1280];
 /// Marks this examination's datagrams, so that nobody else's are echoed.
 pub type Mark = [u8; 16];
 
-/// Listens as a node would, and echoes until the process ends.
+/// Where the warden of a job that restarts listens, beside a node that has this address.
+fn wardens(node: SocketAddr) -> SocketAddr {
+    SocketAddr::new(node.ip(), node.port().saturating_add(1))
+}
+
+/// Listens as a node and its warden would, and echoes until the process ends.
 pub fn listen(address: SocketAddr, mark: Mark) -> io::Result<()> {
     let (socket, listener) = (UdpSocket::bind(address)?, TcpListener::bind(address)?);
-    threads::spawn(move || listener.incoming().for_each(drop));
+    for listener in [listener, TcpListener::bind(wardens(address))?] {
+        threads::spawn(move || listener.incoming().for_each(drop));
+    }
     threads::spawn(move || {
         let mut buffer = [0; MAX_MTU];
         while let Ok((length, from)) = socket.recv_from(&mut buffer) {
@@ -56,19 +63,22 @@ fn echo(from: SocketAddr, to: SocketAddr, mark: Mark, bytes: usize) -> Option<Du
 pub fn examine(from: SocketAddr, to: SocketAddr, name: &str, mark: Mark) -> Vec<Finding> {
     const SMALL: usize = 128;
     let port = to.port();
-    let blocked = |subject| {
+    let blocked = |subject, port| {
         let text = format!(
             "does not reach {name} on port {port}; open it in the firewall, or choose an open one with --port"
         );
         Finding::fatal(subject, text)
     };
-    let tcp = match TcpStream::connect_timeout(&to, PATIENCE * TRIES as u32) {
-        Ok(_) => Finding::fine("TCP", format!("reaches the next machine on port {port}")),
-        Err(_) => blocked("TCP"),
+    let is_closed = |to: &SocketAddr| TcpStream::connect_timeout(to, PATIENCE * TRIES as u32).is_err();
+    let tcp = match [to, wardens(to)].into_iter().find(is_closed) {
+        None => {
+            Finding::fine("TCP", format!("reaches the next machine on port {port}, and on the next port"))
+        }
+        Some(closed) => blocked("TCP", closed.port()),
     };
     let mut trips: Vec<_> = (0..ECHOES).map_while(|_| echo(from, to, mark, SMALL)).collect();
     trips.sort();
-    let Some(&median) = trips.get(trips.len() / 2) else { return vec![tcp, blocked("UDP")] };
+    let Some(&median) = trips.get(trips.len() / 2) else { return vec![tcp, blocked("UDP", port)] };
     let trip = format!("reaches {name} on port {port} and is back in {}", show_time(median.as_secs_f64()));
     let udp = match median < SLOW {
         true => Finding::fine("UDP", trip),

@@ -108,8 +108,9 @@ impl Drop for Login {
 pub fn poll(may_lack: impl Fn(usize) -> bool) {
     let Some(mut all) = logins().filter(|_| !are_over()) else { return };
     let quiet = all.quiet.elapsed();
+    // If none has finished, logins are slow here.
     if quiet <= PATIENCE.max(2 * all.slowest) {
-    } else if !all.is_ssh || may_lack(all.unfinished) || quiet > LONG_PATIENCE {
+    } else if !all.is_ssh && !all.slowest.is_zero() || may_lack(all.unfinished) || quiet > LONG_PATIENCE {
         END.get_or_init(Instant::now);
     } else if !std::mem::replace(&mut all.has_remarked, true) {
         let (count, host) = (all.unfinished, all.pending.values().next().map_or("", |it| &it.0));

@@ -28,11 +28,12 @@ use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStderr, ChildStdout, Stdio};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::{Arc, LazyLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{env, fs};
@@ -68,6 +69,12 @@ pub fn start_outliving_sigterm(host: &str, subcommand: &str, patience: Duration)
     start_with(host, subcommand, patience, libc::SIG_IGN)
 }
 
+/// This executable's, as it was at the first login. Linux gives another once the file has been replaced, even by the same bytes.
+fn own_path() -> anyhow::Result<&'static Path> {
+    static PATH: LazyLock<io::Result<PathBuf>> = LazyLock::new(env::current_exe);
+    PATH.as_deref().context("cannot find this command's own file")
+}
+
 fn start_with(
     host: &str,
     subcommand: &str,
@@ -80,10 +87,7 @@ fn start_with(
     command.args(SSH_OPTIONS);
     command.args([format!("-oServerAliveInterval={PROBE_GAP_S}"), format!("-oServerAliveCountMax={probes}")]);
     let version = OsString::from(format!("--started-by={}", Version::own()));
-    command
-        .args([host, "exec"])
-        .args([env::current_exe()?.as_os_str(), &version].map(quoted))
-        .arg(subcommand);
+    command.args([host, "exec"]).args([own_path()?.as_os_str(), &version].map(quoted)).arg(subcommand);
     // In a group of its own, Ctrl-C does not cut it before the far end has been told. It may outlive
     // this process, to bring the output of children. Otherwise the far end leaves when its input ends, and ssh with it.
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -142,7 +146,7 @@ pub fn no_answer(host: &str) -> String {
 /// Why nothing could be run over ssh, from the last line that it wrote, and what to do.
 pub fn explain(host: &str, complaints: &str) -> String {
     let last = complaints.lines().rfind(|line| !line.trim().is_empty()).unwrap_or("no answer").trim();
-    let command = env::current_exe().unwrap_or_default().display().to_string();
+    let command = own_path().unwrap_or(Path::new("lockclock")).display().to_string();
     match last.strip_prefix("lockclock: ") {
         Some(own) => own.into(),
         None if last.contains(&command) => {

@@ -180,6 +180,30 @@ pub fn connect_to_owner(name: &str) -> Option<UnixStream> {
     connect_to(name).filter(|it| peers_user(it).is_ok_and(|user| Some(user.as_raw()) == owner(name)))
 }
 
+/// This user's own among the sockets that have these names. Another user may take like names and keep their queues full, so none is
+/// waited for until all that answer at once have been given, and then all are together.
+pub fn connect_to_own(names: &BTreeSet<String>) -> impl Iterator<Item = UnixStream> {
+    let own = names.iter().filter(|it| owner(it) == Some(geteuid().as_raw()));
+    let (mut prompt, mut busy) = (Vec::new(), Vec::new());
+    for name in own {
+        match connect_at_once(name) {
+            Ok(stream) => {
+                prompt.extend(peers_user(&stream).is_ok_and(|it| it == geteuid()).then_some(stream))
+            }
+            Err(error) => busy.extend((error.kind() == io::ErrorKind::WouldBlock).then_some(name.as_str())),
+        }
+    }
+    let late = std::iter::once_with(|| threads::side_by_side(busy, connect_to_owner));
+    prompt.into_iter().chain(late.flatten().flatten())
+}
+
+fn connect_at_once(name: &str) -> io::Result<UnixStream> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let stream = UnixStream::from(socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?);
+    connect(&stream, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+    stream.set_nonblocking(false).map(|()| stream)
+}
+
 /// A job is there, but has no picture to give.
 #[derive(Debug, thiserror::Error)]
 #[error("the job is running, but cannot say how it stands: it is starting, going back, paused or ending")]

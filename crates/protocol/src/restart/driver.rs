@@ -57,7 +57,7 @@ pub struct Rules<'a> {
     pub is_best_effort: bool,
     /// Whether the job has `--data`.
     pub has_data: bool,
-    /// If so, a hash of the builds of lockclock and the program with which this machine labels its folder.
+    /// A hash of the builds of lockclock and the program that this machine had when its warden started.
     pub builds: Option<[u8; 32]>,
     /// The same for all machines that share their cores.
     pub kernel: u64,

@@ -178,7 +178,9 @@ impl<D: Driver> Initiator<'_, D> {
             return Err(stop(what + &more));
         }
         let reports = self.ask(Order::Inspect).await?.map_err(stop)?;
-        self.compare_builds(&reports).map_err(stop)?;
+        if term.rules().has_data || !incarnation.changes.joined.is_empty() {
+            self.compare_builds(&reports).map_err(stop)?;
+        }
         self.compare_machines(&reports).await?;
         let has_parted = reports.iter().any(|it| it.has_parted);
         let has_begun = reports.iter().any(|it| it.has_begun);
@@ -267,7 +269,8 @@ impl<D: Driver> Initiator<'_, D> {
         term.change(|state| state.agreement.note_running())
     }
 
-    /// Folders that were written with different builds could never be resumed together, so none may be.
+    /// Folders that were written with different builds could never be resumed together, so none may be. And a thread that
+    /// started on a newcomer with another build would end the job.
     fn compare_builds(&self, reports: &[Report]) -> Outcome<()> {
         let Some(place) = reports.iter().position(|it| it.builds != reports[0].builds) else { return Ok(()) };
         let [first, other] = [0, place].map(|place| self.term.host(self.term.incarnation().members[place]));
