@@ -579,10 +579,10 @@ impl<D: Driver> Initiator<'_, D> {
             self.term.say(Remark::KeepsOutput(kept));
         }
         let reason = Some(format!(
-            "{why}stopped at checkpoint {}{}; run the same command with --resume to go on{}",
+            "{why}stopped at checkpoint {}; run the same command with --resume to go on{}{}",
             self.manifest.cost.count,
             if self.manifest.cost.count == 0 {
-                ", which is its start, so none of its work is saved"
+                " from its start, since none of its work is saved"
             } else {
                 ""
             },
