@@ -5,7 +5,7 @@
 //! regular file, since network file systems lock a directory on one machine only, or not at all. What is written is for
 //! this user alone, and what another user has put there is never read.
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, linkat, openat, renameat, unlinkat};
 use rustix::io::Errno;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -63,7 +63,7 @@ fn open_in(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
 }
 
 impl Held {
-    fn take(path: &Path) -> io::Result<Self> {
+    fn take(path: &Path, patience: Duration) -> io::Result<Self> {
         let directory =
             File::from(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
         let user = Self::user_in(&directory)?;
@@ -74,9 +74,7 @@ impl Held {
         loop {
             match lock.try_lock() {
                 Ok(()) => return Ok(Self { directory, user, lock }),
-                Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
-                    std::thread::sleep(LOCK_POLL)
-                }
+                Err(TryLockError::WouldBlock) if start.elapsed() < patience => std::thread::sleep(LOCK_POLL),
                 Err(TryLockError::WouldBlock) => return Err(ErrorKind::WouldBlock.into()),
                 Err(TryLockError::Error(error)) => {
                     return Err(io::Error::other(format!("its file system cannot lock a file ({error})")));
@@ -107,13 +105,35 @@ impl Held {
 impl Claim {
     /// Locks the folder, if it exists.
     pub fn take(path: PathBuf) -> Result<Self, FolderError> {
-        let held = match Held::take(&path) {
+        Self::take_within(path, LOCK_PATIENCE)
+    }
+
+    /// The same, without waiting.
+    pub fn try_take(path: PathBuf) -> Result<Self, FolderError> {
+        Self::take_within(path, Duration::ZERO)
+    }
+
+    fn take_within(path: PathBuf, patience: Duration) -> Result<Self, FolderError> {
+        let held = match Held::take(&path, patience) {
             Ok(held) => held.into(),
             Err(error) if error.kind() == ErrorKind::NotFound => OnceLock::new(),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(FolderError::InUse(path)),
             Err(error) => return Err(FolderError::Unusable(path, error)),
         };
         Ok(Self { path, held, is_private: Once::new() })
+    }
+
+    /// Opens a folder that another job may have, only to read it.
+    pub(super) fn peek(path: PathBuf) -> io::Result<Self> {
+        let directory =
+            File::from(rustix::fs::open(&path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
+        let held = Held { user: directory.metadata()?.uid(), lock: directory.try_clone()?, directory };
+        Ok(Self { path, held: held.into(), is_private: Once::new() })
+    }
+
+    /// The directory that it is in.
+    pub fn data(&self) -> &Path {
+        self.path.parent().unwrap_or(Path::new("."))
     }
 
     /// The name that it had at first.
@@ -159,6 +179,15 @@ impl Claim {
         self.sync()
     }
 
+    /// Takes a file of another folder, which keeps it too. It is durable once this one has been [synced](Self::sync).
+    pub fn share(&self, other: &Self, name: &str, draft: &str) -> io::Result<()> {
+        let mut original = other.open(name, OFlags::RDONLY)?;
+        match linkat(other.for_writing()?, name, self.for_writing()?, name, AtFlags::empty()) {
+            Ok(()) => Ok(()),
+            Err(_) => self.create(name, draft, |mut file| io::copy(&mut original, &mut file).map(drop)),
+        }
+    }
+
     /// Removes a file. A crash may bring it back until the folder is [synced](Self::sync).
     pub fn remove(&self, name: &str) -> io::Result<()> {
         Ok(unlinkat(self.for_writing()?, name, AtFlags::empty())?)
@@ -189,7 +218,7 @@ impl Claim {
 
     fn make(&self) -> io::Result<Held> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
-        match Held::take(&self.path) {
+        match Held::take(&self.path, LOCK_PATIENCE) {
             Ok(held) if held.names()?.is_empty() => Ok(held),
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
             _ => Err(io::Error::other("another job has begun to use it")),

@@ -13,6 +13,7 @@ pub mod claims;
 pub mod drafts;
 mod durable;
 pub mod fences;
+pub mod finished;
 mod foreign;
 pub mod gates;
 pub mod given;
