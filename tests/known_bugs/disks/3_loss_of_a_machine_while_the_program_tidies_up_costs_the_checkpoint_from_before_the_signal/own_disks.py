@@ -1,0 +1,1 @@
+../../../harness/own_disks.py
