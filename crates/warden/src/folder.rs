@@ -7,10 +7,13 @@
 
 use super::keepers::{Keepers, Search};
 use super::label::Label;
+use super::sightings::{self, Sighting};
 use super::writes::{Paced, Writes};
 use lockclock_launch::terminal::say;
 use lockclock_node::claim::{Claim, FolderError};
+use lockclock_node::listing::{self, DRAFT, HERITAGE, SHARE, is_of_checkpoint};
 use lockclock_node::seal::fingerprint;
+use lockclock_protocol::disk::afresh::{Kind, Listing};
 use lockclock_protocol::restart::{
     CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares, Showing,
 };
@@ -23,14 +26,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
-/// The heritage, and after it each later part of the undo log.
-const HERITAGE: &str = "heritage";
 const SHOWN: &str = "shown";
-const SHARE: &str = "share-";
 /// How the names of the folders begin. Each ends in its machine's place in the host list.
-const MACHINE: &str = "machine-";
-/// How the name of a file ends until it is whole.
-const DRAFT: &str = ".new";
+const MACHINE: &str = Kind::Checkpoints.prefix();
 
 /// The folder.
 pub struct Folder {
@@ -38,12 +36,16 @@ pub struct Folder {
     machine: u16,
     /// Those that it has read besides, of machines that had other places then.
     adopted: Mutex<Vec<Claim>>,
+    /// With `--resume`: all the used ones that it has seen, before it has read any.
+    sightings: OnceLock<Vec<Sighting>>,
     pub writes: Writes,
     pub label: Label,
     search: Mutex<Search>,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
 }
+
+pub(super) const ENTRY_HEADER: usize = 8 + 8 + 32;
 
 /// An entry is its length, that with every bit flipped, a hash, and the bytes.
 fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
@@ -53,7 +55,7 @@ fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
     file.write_all(&bytes)
 }
 
-fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
+pub(super) fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
     let (mut lengths, mut hash) = ([[0; 8]; 2], [0; 32]);
     file.read_exact(lengths.as_flattened_mut()).and_then(|()| file.read_exact(&mut hash))?;
     let [length, flipped] = lengths.map(u64::from_le_bytes);
@@ -77,9 +79,18 @@ fn is_unwritten(file: &mut (impl Read + Seek), start: u64) -> io::Result<bool> {
 
 impl Folder {
     pub fn open(data: &Path, machine: u16, label: Label) -> Result<Self, FolderError> {
-        let (claim, (adopted, writes, origin)) =
+        let (claim, (adopted, sightings, writes, origin)) =
             (Claim::take(data.join(format!("{MACHINE}{machine}")))?, Default::default());
-        Ok(Self { claim, machine, adopted, writes, label, search: Mutex::new(Search::new()), origin })
+        Ok(Self {
+            claim,
+            machine,
+            adopted,
+            sightings,
+            writes,
+            label,
+            search: Mutex::new(Search::new()),
+            origin,
+        })
     }
 
     pub fn search(&self) -> MutexGuard<'_, Search> {
@@ -114,6 +125,7 @@ impl Folder {
             file => BufReader::new(file.inspect_err(warn).ok()?),
         };
         let header = next::<(Label, u64)>(&mut file);
+        self.writes.note_progress();
         let origin =
             header.map(|(label, origin)| self.label.objection(&label, claim.path()).map_or(Ok(origin), Err));
         let read = match origin {
@@ -145,22 +157,33 @@ impl Folder {
     }
 
     /// Writes the heritage as it stands in an incarnation, and removes the shares that it does not need.
+    ///
+    /// Folders that it has adopted are emptied, but only once its own has all that is needed of them: the other machines may have yet
+    /// to write their copies, and are sent none of the checkpoint from before a signal.
     pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
-        self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
         let needed =
             heritage.earlier_id().into_iter().chain([heritage.manifest.resumes_from()]).map(Self::prefix);
-        let mut others = Self::share_names(&self.claim)?
-            .into_iter()
-            .filter(|name| !needed.clone().any(|it| name.starts_with(&it)));
+        let is_needed = |name: &String| needed.clone().any(|it| name.starts_with(&it));
+        let mut adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
+        adopted.retain(|claim| Self::is_of_other_job(claim, incarnation.origin).is_ok_and(|it| !it));
+        for claim in &adopted {
+            let (own, mut names) = (self.claim.names()?, Self::share_names(claim)?);
+            names.retain(|name| is_needed(name) && is_of_checkpoint(name) && !own.contains(name));
+            names.retain(|name| Self::origin_of(claim, name).is_ok());
+            names.iter().try_for_each(|name| self.claim.share(claim, name, &format!("{name}{DRAFT}")))?;
+        }
+        self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
+        // A job that runs anew has shown nothing.
+        let is_void = |name: &String| match name.starts_with(SHARE) {
+            true => !is_needed(name),
+            false => name == SHOWN && heritage.manifest.id == CheckpointId::default(),
+        };
+        let mut others = self.claim.names()?.into_iter().filter(is_void);
         others.try_for_each(|name| self.claim.remove(&name))?;
-        // What this machine is to hold of them is in its own folder by now.
-        let adopted = std::mem::take(&mut *self.adopted.lock().expect("a panic aborts"));
         for claim in adopted {
-            if !Self::is_of_other_job(&claim, incarnation.origin, false)? {
-                let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
-                claim.names()?.into_iter().filter(is_ours).try_for_each(|name| claim.remove(&name))?;
-                claim.sync()?;
-            }
+            let is_ours = |name: &String| [HERITAGE, SHOWN, SHARE].iter().any(|it| name.starts_with(it));
+            claim.names()?.into_iter().filter(is_ours).try_for_each(|name| claim.remove(&name))?;
+            claim.sync()?;
         }
         Ok(())
     }
@@ -177,19 +200,15 @@ impl Folder {
         (bytes, showing): (u64, Showing),
         keepers: &Keepers,
     ) -> io::Result<()> {
-        self.write(SHOWN, incarnation.origin, |file| append(file, &(bytes, showing, keepers)))
+        self.write(SHOWN, incarnation.origin, |file| {
+            append(file, &(bytes, showing, keepers, self.claim.seal()?))
+        })
     }
 
-    /// All that an earlier job has left for this machine, which is one of so many.
+    /// All that an earlier job has left for this machine, which is one of so many. To be called under [watch](Writes::watch).
     pub fn saved(&self, machines: u16, wants_earlier: bool, may_be_new: bool) -> Saved {
         let mut adopted = self.adopted.lock().expect("a panic aborts");
-        // One that is in use is being read by its own machine.
-        let warn = |error: &FolderError| {
-            if !matches!(error, FolderError::InUse(_)) {
-                say(error);
-            }
-        };
-        adopted.extend(self.orphans(machines).into_iter().flat_map(|it| Claim::take(it).inspect_err(warn)));
+        adopted.extend(self.adopt(machines));
         let claims = || [&self.claim].into_iter().chain(&*adopted);
         let progress =
             |(incarnation, it): &(u32, Heritage)| (*incarnation, it.manifest.id, it.undo.records().count());
@@ -200,14 +219,15 @@ impl Folder {
         // A count beyond the checkpoint's output is left from a later one, over which a backup has been unpacked.
         let end =
             heritage.as_ref().map(|(_, it)| it.manifest.output_offset + it.manifest.output.len() as u64);
-        let counts = claims().filter_map(|claim| self.read(claim, SHOWN, next::<(u64, Showing, Keepers)>));
-        let (shown, showing, keepers) =
+        let counts = claims().filter_map(|claim| {
+            let (shown, showing, keepers, seal) =
+                self.read(claim, SHOWN, next::<(u64, Showing, Keepers, u128)>)?;
+            Some((shown, showing, keepers, claim.seal().is_ok_and(|now| now != seal)))
+        });
+        let (shown, showing, keepers, is_copy) =
             counts.filter(|it| end.is_none_or(|end| it.0 <= end)).max_by_key(|it| it.0).unwrap_or_default();
         self.search().earlier = keepers;
-        // Shares are written only after a heritage, so that has been lost if there are any.
-        let is_used = |name: &String| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT);
-        let is_new =
-            may_be_new && claims().all(|claim| claim.names().is_ok_and(|all| !all.iter().any(is_used)));
+        self.search().copied_at = is_copy.then_some(shown);
         Saved {
             heritage,
             origin: self.origin.get().cloned(),
@@ -215,27 +235,37 @@ impl Folder {
             shown,
             showing,
             wants_earlier,
-            is_new,
+            may_be_new,
             is_adopted: !adopted.is_empty(),
         }
     }
 
-    /// The other folders of `--data` that this machine is to read, since the host list has changed.
+    /// Locks the other folders of `--data` that this machine is to read, since the machines have changed places.
     ///
-    /// On a shared disk, those beyond the end of the list are dealt round. A machine that finds just one folder, and not
-    /// under its own number, has a disk of its own. That is unless the others' are all missing, and then the lock decides.
-    fn orphans(&self, machines: u16) -> Vec<PathBuf> {
-        let data = self.claim.path().parent().unwrap_or(Path::new("."));
-        let number = |entry: fs::DirEntry| {
-            let number = entry.file_name().to_str()?.strip_prefix(MACHINE)?.parse::<u16>().ok()?;
-            entry.path().join(HERITAGE).exists().then_some(number)
+    /// On a shared disk, those beyond the end of the list are dealt round. It also takes any that is ahead of its own, as on a disk of
+    /// its own where it has had another number. One that is in use is being read by its own machine, or else [stops the job](Self::later_than).
+    fn adopt(&self, machines: u16) -> Vec<Claim> {
+        let all = self
+            .sightings
+            .get_or_init(|| sightings::look(self.claim.data(), self.machine, || self.writes.note_progress()));
+        let own = all.iter().find(|it| it.number == self.machine);
+        let take = |other: &Sighting| {
+            self.writes.note_progress();
+            let is_dealt = other.number >= machines && other.number % machines == self.machine;
+            let claim = if is_dealt || all.len() == 1 {
+                Claim::take(other.path.clone())
+            } else {
+                (other.incarnation() > own.and_then(Sighting::incarnation))
+                    .then(|| Claim::try_take(other.path.clone()))?
+            };
+            claim.inspect_err(|it| _ = (!matches!(it, FolderError::InUse(_))).then(|| say(it))).ok()
         };
-        let used = Vec::from_iter(fs::read_dir(data).into_iter().flatten().flatten().filter_map(number));
-        let is_for_me = |&&number: &&u16| {
-            number != self.machine
-                && (used.len() == 1 || number >= machines && number % machines == self.machine)
-        };
-        used.iter().filter(is_for_me).map(|number| data.join(format!("{MACHINE}{number}"))).collect()
+        all.iter().filter(|it| it.number != self.machine).filter_map(take).collect()
+    }
+
+    /// A folder in which the job had come as far as this incarnation. That follows all that its members have read, so none has read this.
+    pub fn later_than(&self, incarnation: &Incarnation) -> Option<&Path> {
+        self.sightings.get()?.iter().find(|it| it.has_reached(incarnation)).map(|it| &*it.path)
     }
 
     /// With the last incarnation that this machine was in.
@@ -263,6 +293,7 @@ impl Folder {
             self.read(claim, &name, |file| {
                 while !file.fill_buf()?.is_empty() {
                     shares.take(next(file)?);
+                    self.writes.note_progress();
                 }
                 Ok(())
             });
@@ -284,44 +315,32 @@ impl Folder {
             }
             Ok(pieces)
         };
-        let folders = fs::read_dir(self.claim.path().parent().unwrap_or(Path::new(".")))
-            .into_iter()
-            .flatten()
-            .flatten();
+        let folders = fs::read_dir(self.claim.data()).into_iter().flatten().flatten();
         let mut folders = folders.filter(|it| it.file_name().to_string_lossy().starts_with(MACHINE));
         folders.find_map(|it| read(it.path()).ok()).into_iter().flatten().for_each(|piece| found.take(piece));
     }
 
-    /// Whether it has a file of another job than the one with this origin. A job that `is_new` has written none itself,
-    /// so for it one that cannot be read counts too.
-    pub fn has_other_job(&self, origin: u64, is_new: bool) -> io::Result<bool> {
-        Ok(Self::is_of_other_job(&self.claim, origin, is_new)? || is_new && self.has_other_job_beside(origin))
+    /// What this machine finds in all of `--data` that is not of the job with this origin.
+    pub fn list_all(&self, origin: u64) -> Listing {
+        listing::list(self.claim.data(), |claim| Ok(Self::origin_of(claim, HERITAGE)? == origin))
     }
 
-    /// Whether such a job has left a folder here under another number, as it does if the hosts came in another order.
-    /// What cannot be read is of no use to `--resume` either.
-    fn has_other_job_beside(&self, origin: u64) -> bool {
-        let data = self.claim.path().parent().unwrap_or(Path::new("."));
-        let is_others = |entry: fs::DirEntry| {
-            let header = || next::<(Label, u64)>(&mut File::open(entry.path().join(HERITAGE))?);
-            entry.file_name().to_string_lossy().starts_with(MACHINE)
-                && header().is_ok_and(|(_, its)| its != origin)
-        };
-        fs::read_dir(data).into_iter().flatten().flatten().any(is_others)
+    fn origin_of(claim: &Claim, name: &str) -> io::Result<u64> {
+        Ok(next::<(Label, u64)>(&mut claim.open(name, OFlags::RDONLY)?)?.1)
     }
 
-    fn is_of_other_job(claim: &Claim, origin: u64, is_new: bool) -> io::Result<bool> {
-        let is_others = |name: &String| {
-            let header =
-                claim.open(name, OFlags::RDONLY).and_then(|mut file| next::<(Label, u64)>(&mut file));
-            header.is_ok_and(|(_, its)| its != origin)
-        };
+    /// Whether it has a file of another job than the one with this origin.
+    pub fn has_other_job(&self, origin: u64) -> io::Result<bool> {
+        Self::is_of_other_job(&self.claim, origin)
+    }
+
+    fn is_of_other_job(claim: &Claim, origin: u64) -> io::Result<bool> {
         let mut names = claim.names()?;
-        names.retain(|name| (name == HERITAGE || name.starts_with(SHARE)) && !name.ends_with(DRAFT));
+        names.retain(|name| is_of_checkpoint(name));
         // A job that resumes has passed over stray shares beside a heritage of its own.
         if names.iter().any(|name| name == HERITAGE) {
             names = vec![HERITAGE.into()];
         }
-        Ok(names.iter().any(|name| is_new || is_others(name)))
+        Ok(names.iter().any(|name| Self::origin_of(claim, name).is_ok_and(|its| its != origin)))
     }
 }

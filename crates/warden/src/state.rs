@@ -193,7 +193,8 @@ impl Warden {
             self.wait(Duration::MAX, |state| is_formed(state).then_some(()));
             let wants_earlier = self.setting.checkpoints.is_some_and(|it| it.wants_earlier);
             let may_be_new = self.setting.data.iter().any(|it| it.may_be_new);
-            let saved = folder.saved(self.setting.job.machines, wants_earlier, may_be_new);
+            let saved =
+                folder.writes.watch(|| folder.saved(self.setting.job.machines, wants_earlier, may_be_new));
             if self.setting.variable(super::files::TRUST_VARIABLE).is_some() {
                 folder.search().forgive();
             }
@@ -417,6 +418,7 @@ impl Driver for Term {
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             wishes: Wishes {
                 folder: setting.data.as_ref().filter(|it| it.resume).map(|it| &*it.path),
+                may_be_new: setting.data.as_ref().is_some_and(|it| it.may_be_new),
                 wants_earlier: setting.checkpoints.is_some_and(|it| it.wants_earlier),
                 print_from: setting.checkpoints.and_then(|it| it.print_from),
             },

@@ -97,6 +97,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 self.host.await_end().await?;
                 self.host.sync_files()
             }
+            Order::Account => self.host.account(&mut report),
+            Order::Review => self.host.review(&self.heritage(Heritage::clone).await?),
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
             Order::Tidy => Ok(self.host.remove_void_stashes()?),
@@ -143,6 +145,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         report.has_begun = self.term.change(|state| state.outlet.has_begun)?;
         report.has_parted = self.term.change(|state| state.has_parted)?;
         report.size = self.host.size();
+        if self.term.incarnation().is_afresh() && !report.has_begun {
+            report.listing = self.host.list_data();
+        }
         (report.builds, report.kernel) = (self.term.rules().builds, self.term.rules().kernel);
         Ok(())
     }
