@@ -27,8 +27,8 @@ int lockclock_alive(int rank);
  * or if bytes is 0 or not what the region was made with. */
 void *lockclock_region(const char *name, size_t bytes);
 
-/* Like lockclock_region, with names of its own, but a job started with --resume finds it zeroed again, at a
- * new address. It suits wavefields, and all else that concerns only the present ranks. */
+/* Like lockclock_region, with names of its own, but a job started with --resume finds it zeroed again, perhaps at
+ * another address. It suits wavefields, and all else that concerns only the present ranks. */
 void *lockclock_scratch(const char *name, size_t bytes);
 
 /* Lets the whole pages of this shared memory stay on the caller's machine, with no second copy, for the rest of

@@ -19,7 +19,7 @@ pub fn region(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
     address(Question::Region { name: name.to_owned(), bytes: bytes as u64 })
 }
 
-/// Like [`region`], but a job started with `--resume` finds it zeroed again, at a new address.
+/// Like [`region`], but a job started with `--resume` finds it zeroed again, perhaps at another address.
 ///
 /// It suits wavefields, and all else that concerns only the present ranks. Its names are its own:
 /// a region and a scratch region of the same name are two things.

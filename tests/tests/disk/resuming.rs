@@ -86,3 +86,14 @@ fn a_page_that_stayed_with_a_rank_is_lost_unless_it_was_scratch() {
     assert!(job.stdout.is_empty() && job.failure().contains("lockclock_scratch"));
     assert_eq!(bank.count(""), 60);
 }
+
+#[test]
+fn the_addresses_of_scratch_are_dealt_again_zeroed() {
+    let sandbox = lockclock_tests::Sandbox::new();
+    sandbox.compile_ranks("tests/programs/wavefields.c");
+    for (run, megabytes) in (1..).zip([400, 400, 100, 399, 400, 7, 400]) {
+        let options = "--ranks 1 --memory 1G --data data --resume=if-any";
+        let finished = sandbox.run(&format!("run {options} -- ./wavefields {megabytes} result-{run}"));
+        assert_eq!(finished.success(), format!("{run}\n"));
+    }
+}

@@ -5,7 +5,8 @@
 //! | 11 | 0.3.0 | a run's forerunners, some fields of the registry, and the last variants of some enums |
 //! | 13 | 0.3.1 | segments that begin with no checkpoint |
 //! | 15 | 0.4.0 | the last variants of some enums, and its segments' births. It has a ledger in a region, which the first rank that resumes applies |
-//! | 16 | later ones | |
+//! | 16 | 0.5.0 | the last variant of a record, and so free ranges in the registry |
+//! | 17 | later ones | |
 
 use super::frame::FORMAT;
 use super::record::Record;
@@ -18,7 +19,7 @@ pub fn decoder(format: u32) -> Option<Decoder> {
         11 => Some(|bytes| {
             postcard::take_from_bytes::<eleven::Record>(bytes).map(|(it, rest)| (it.into(), rest))
         }),
-        13 | 15 | FORMAT => Some(|bytes| postcard::take_from_bytes(bytes)),
+        13 | 15 | 16 | FORMAT => Some(|bytes| postcard::take_from_bytes(bytes)),
         _ => None,
     }
 }

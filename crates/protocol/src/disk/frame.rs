@@ -8,7 +8,7 @@
 //! write nor a program's own data passes for one. A segment's header is the same in every format.
 
 /// The version of everything after a segment's header, and of the choice of shard for each lock and block.
-pub const FORMAT: u32 = 16;
+pub const FORMAT: u32 = 17;
 pub const SEGMENT_HEADER: usize = 24;
 pub const FRAME_HEADER: usize = 20;
 

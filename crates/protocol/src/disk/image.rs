@@ -86,11 +86,12 @@ impl Image {
                 self.whole.retain(|&shard, _| label.keeps(shard));
                 self.filling.clear();
             }
-            Record::Restart(discarded) => {
+            Record::Restart(discarded) | Record::Reopen(discarded) => {
+                let free = if matches!(record, Record::Reopen(_)) { &discarded[..] } else { &[] };
                 let Label { job, .. } = self.standing.label.as_ref().ok_or(OutOfOrder::NoView)?;
                 self.has_ended = false;
                 for (&shard, kept) in &mut self.whole {
-                    kept.store.restart(shard, job, discarded);
+                    kept.store.restart(shard, job, discarded, free);
                     kept.recent.clear();
                 }
             }

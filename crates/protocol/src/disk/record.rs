@@ -103,7 +103,7 @@ pub enum Record {
     Ready(Run),
     /// The node entered a view. Copies that are not filled in it are given up.
     Entered(Box<Label>),
-    /// The run of that view begins: no worker is left of the last, and these regions are discarded.
+    /// Up to format 16: as [`Self::Reopen`], but nothing is dealt again.
     Restart(Vec<Range<Address>>),
     /// The node's own progress.
     Progress(u64),
@@ -115,6 +115,8 @@ pub enum Record {
     Born(u64, u128),
     /// The job has ended, and the others' progress is their last.
     Ended,
+    /// The run of that view begins: no worker is left of the last, and these ranges are discarded. They may be dealt again as scratch.
+    Reopen(Vec<Range<Address>>),
 }
 
 /// What happens to one copy of a shard.

@@ -101,12 +101,20 @@ pub(crate) enum Life {
     Dead(Exit),
 }
 
+/// Those that a region of this size may have, the better first.
+fn alignments(bytes: u64) -> [u64; 2] {
+    [if bytes >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { BLOCK_BYTES }, PAGE_SIZE as u64]
+}
+
 /// How long a region lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Term {
     /// Through every job that resumes this one.
     Lasting,
     Scratch,
+    /// It is no region, but what an earlier job has left of its scratch. Its name is its address. Only scratch is dealt from that, and
+    /// every resume discards all of it again: a copy may have missed the last resume.
+    Free,
 }
 
 /// An answer, and whether a round must pass before it is given.
@@ -182,13 +190,40 @@ impl Registry {
         registry
     }
 
-    /// A job resumes the one that this was of. Only the lasting regions stay, and no address is dealt again.
-    pub(crate) fn restart(&mut self, job: &Job) {
+    /// A job resumes the one that this was of. Only the lasting regions stay, and only the `free` ranges are dealt again.
+    pub(crate) fn restart(&mut self, job: &Job, free: &[Range<Address>]) {
+        // The first rank may yet write there what the ledger of format 15 has.
+        let has_ledger = self.workers.iter().any(|it| it.exposure == Exposure::Ledgered);
         let mut regions = std::mem::take(&mut self.regions);
         regions.retain(|(term, _), _| *term == Term::Lasting);
         // A lock's mark is in its region, so every later job must look for it.
         let facts = Vec::from_iter(self.facts.iter().find(|&fact| *fact == Fact::Orphan).cloned());
         *self = Self { regions, dealt: self.dealt, facts, ..Self::new(job) };
+        free.iter().filter(|_| !has_ledger).for_each(|range| self.add_free(range.start.0..range.end.0));
+    }
+
+    fn add_free(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.regions.insert(
+                (Term::Free, format!("{:#x}", range.start)),
+                (Address(range.start), range.end - range.start),
+            );
+        }
+    }
+
+    /// Deals the start of a free range, if one is long enough.
+    fn deal_again(&mut self, bytes: u64) -> Option<Address> {
+        let mut free = self.regions.range((Term::Free, String::new())..);
+        let (name, start, end) = free.find_map(|(name, &(Address(first), length))| {
+            let starts = alignments(bytes).map(|alignment| first.next_multiple_of(alignment));
+            let fits =
+                |start: &u64| bytes > 0 && start.checked_add(bytes).is_some_and(|end| end <= first + length);
+            Some((name.clone(), starts.into_iter().find(fits)?, first + length))
+        })?;
+        let (Address(first), _) = self.regions.remove(&name)?;
+        self.add_free(first..start);
+        self.add_free((start + bytes).next_multiple_of(PAGE_SIZE as u64)..end);
+        Some(Address(start))
     }
 
     /// The workers that have a section which is cut.
@@ -202,10 +237,17 @@ impl Registry {
         self.regions.iter().find(|(_, place)| has_it(place)).map(|((_, name), _)| name.as_str())
     }
 
-    /// Where the scratch regions are.
+    /// Where the scratch regions and the free ranges are, in whole pages. Neighbours are joined.
     pub(crate) fn scratch(&self) -> impl Iterator<Item = Range<Address>> {
-        let scratch = self.regions.range((Term::Scratch, String::new())..);
-        scratch.map(|(_, &(start, bytes))| start..Address(start.0 + bytes))
+        let mut all =
+            Vec::from_iter(self.regions.iter().map(|((term, _), &(start, bytes))| (start, bytes, *term)));
+        all.sort_unstable();
+        let runs = all.chunk_by(|one, next| one.2 != Term::Lasting && next.2 != Term::Lasting);
+        let range = |run: &[(Address, u64, Term)]| {
+            let (start, bytes, _) = run[run.len() - 1];
+            run[0].0..Address((start.0 + bytes).next_multiple_of(PAGE_SIZE as u64))
+        };
+        Vec::from_iter(runs.filter(|run| run[0].2 != Term::Lasting).map(range)).into_iter()
     }
 
     /// Applies inputs, and gives the workers that can now be answered.
@@ -472,7 +514,8 @@ impl Registry {
         if let Some(&(address, size)) = self.regions.get(&name) {
             return if size == bytes { Ok(Answer::Address(address)) } else { Err(Refusal::WrongSize) };
         }
-        let address = self.deal(bytes, job)?;
+        let again = (name.0 == Term::Scratch).then(|| self.deal_again(bytes)).flatten();
+        let address = again.map_or_else(|| self.deal(bytes, job), Ok)?;
         if name.0 == Term::Scratch {
             self.facts.push(Fact::Scratch(address..Address(address.0 + bytes)));
         }
@@ -485,8 +528,7 @@ impl Registry {
         if bytes == 0 {
             return Err(Refusal::WrongSize);
         }
-        let wide = if bytes >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { BLOCK_BYTES };
-        let starts = [wide, PAGE_SIZE as u64].map(|alignment| self.dealt.next_multiple_of(alignment));
+        let starts = alignments(bytes).map(|alignment| self.dealt.next_multiple_of(alignment));
         let fits = |start: &u64| start.checked_add(bytes).is_some_and(|end| end <= job.memory);
         let start = starts.into_iter().find(fits).ok_or(Refusal::NoSpace)?;
         self.dealt = (start + bytes).next_multiple_of(PAGE_SIZE as u64);

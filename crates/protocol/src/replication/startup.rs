@@ -207,7 +207,7 @@ impl Startup {
         let label = Label { run, node: cx.me, job: cx.job.clone(), view: cx.view.clone() };
         self.write(Record::Entered(Box::new(label)), cx);
         if let Some(plan) = self.plan.take() {
-            self.write(Record::Restart(plan.discarded), cx);
+            self.write(Record::Reopen(plan.discarded), cx);
         }
         Some(Ok(std::mem::take(&mut self.image().whole)))
     }

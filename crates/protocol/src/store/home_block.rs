@@ -161,6 +161,7 @@ impl HomeBlock {
         self.pages.retain(|&page, _| kept.contains(page));
         self.owners.retain(|&page, _| kept.contains(page));
         self.owned &= kept;
+        self.saved &= kept;
         self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| *owner = BYGONE);
         !(self.pages.is_empty() && self.owners.is_empty())
     }

@@ -2,9 +2,10 @@
 
 use super::lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 use crate::Limits;
-use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
+use lockclock_memory::{Address, Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// One lock's bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, getset::CopyGetters, getset::Getters)]
@@ -80,6 +81,15 @@ impl LockState {
             self.changes.iter().take(self.recent.is_empty().into()).map(|(page, it)| (it.clock(), page));
         only.filter(move |&(clock, _)| clock > since)
             .chain(self.recent.range((since.next(), Page(0))..).copied())
+    }
+
+    /// Drops its bytes in these ranges, which would otherwise be written back into their next life.
+    pub(super) fn discard(&mut self, ranges: &[Range<Address>]) {
+        let is_gone = |page: &Page| ranges.iter().any(|range| range.contains(&page.start()));
+        Vec::from_iter(self.changes.pages().filter(is_gone))
+            .into_iter()
+            .for_each(|page| _ = self.changes.remove(page));
+        self.recent.retain(|(_, page)| !is_gone(page) && self.changes.page_count() > 1);
     }
 
     pub(super) fn forget(&mut self, through: Clock) {

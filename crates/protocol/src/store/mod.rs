@@ -154,9 +154,19 @@ impl Store {
     }
 
     /// Makes what an earlier job saved ready for this one. Recovery will then write back every lock.
-    pub fn restart(&mut self, shard: ShardId, job: &Job, discarded: &[Range<Address>]) {
+    /// Nothing is left of the `discarded` ranges, of which some are `free` to be dealt again.
+    pub fn restart(
+        &mut self,
+        shard: ShardId,
+        job: &Job,
+        discarded: &[Range<Address>],
+        free: &[Range<Address>],
+    ) {
         if shard == ShardId::REGISTRY {
-            self.registry.restart(job);
+            self.registry.restart(job, free);
+        }
+        for lock in self.dirty.clone() {
+            self.change_lock(lock, |lock_state| lock_state.discard(free));
         }
         self.locks.values_mut().for_each(LockState::note_nested);
         self.blocks.retain(|&block, home_block| home_block.restart(block, discarded));
