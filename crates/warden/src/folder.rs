@@ -329,6 +329,13 @@ impl Folder {
         Ok(next::<(Label, u64)>(&mut claim.open(name, OFlags::RDONLY)?)?.1)
     }
 
+    /// Whether `--data` here has the folder of no other member, though there are others and each has written its own.
+    pub fn is_private(&self, incarnation: &Incarnation) -> bool {
+        let mut others = incarnation.members.iter().filter(|it| it.machine != self.machine);
+        incarnation.members.len() > 1
+            && !others.any(|it| self.claim.data().join(format!("{MACHINE}{}", it.machine)).exists())
+    }
+
     /// Whether it has a file of another job than the one with this origin.
     pub fn has_other_job(&self, origin: u64) -> io::Result<bool> {
         Self::is_of_other_job(&self.claim, origin)

@@ -696,6 +696,8 @@ impl Host for Machine {
         let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
         recorder.stashes.data =
             setting.data.as_ref().map(|it| it.path.canonicalize().unwrap_or_else(|_| it.path.clone()));
+        recorder.stashes.is_data_private =
+            term.warden.folder.iter().any(|it| it.is_private(&term.incarnation));
         let heritage = term.with(|state| state.logic.heritage.clone())?;
         heritage.iter().for_each(renew_caches);
         heritage.iter().for_each(|it| recorder.sections.inherit(it, term.me(), &term.incarnation.members));
@@ -909,12 +911,13 @@ impl Host for Machine {
         if setting.variable(files::TRUST_VARIABLE).is_some() {
             return Ok(());
         }
-        let is_in_doubt = heritage.manifest.premises.has_unknown_inputs && term.rules().wishes.may_be_new;
+        let doubt =
+            || files::finished::doubt(term, setting, heritage).filter(|_| term.rules().wishes.may_be_new);
         let what = files::finished::change(term, setting, heritage)
             .or_else(|| {
                 Some(format!("{} has lost its output", super::output::lost_file(term, heritage)?.display()))
             })
-            .or(is_in_doubt.then(|| "not all of its inputs are known, such as those of its children".into()));
+            .or_else(doubt);
         what.map_or(Ok(()), |what| Err(Failure::Obstacle(what)))
     }
 }

@@ -94,3 +94,20 @@ fn or_if_nobody_has_seen_what_its_children_have_read() {
     job.shell("echo 2 > original");
     job.assert_runs(5);
 }
+
+#[test]
+fn or_if_python_may_have_read_a_variable_that_has_changed() {
+    if !lockclock_tests::installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let run = |value: u32| {
+        let options = "--on-failure restart --failure-timeout 30s --data data --resume=if-any";
+        let script = "import os; print(os.environ['depth'.upper()])";
+        sandbox
+            .shell(&format!("DEPTH={value} ./lockclock run {options} -- /usr/bin/python3 -c \"{script}\""))
+            .finish()
+            .success()
+    };
+    assert_eq!([1, 1, 2].map(run), ["1\n", "", "2\n"]);
+}

@@ -43,6 +43,8 @@ const GUESSED_RATE: f64 = 200e6;
 const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
+/// With `--data` that time begins again at each new record of the undo log, for so long in all.
+const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
@@ -727,7 +729,8 @@ impl<D: Driver> Initiator<'_, D> {
 
     async fn pause(&mut self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
-        while self.term.now() - start < self.pause_patience {
+        let (mut progress, mut logged) = (start, 0);
+        while self.term.now() - progress < self.pause_patience {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
@@ -738,6 +741,13 @@ impl<D: Driver> Initiator<'_, D> {
                 return Ok(later);
             }
             earlier = later;
+            // A worker whose call waits in line for the disks cannot stand still either, but that line is getting shorter.
+            let now_logged =
+                self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
+            let may_wait = self.term.rules().has_data && self.term.now() - start < LOGGING_PATIENCE;
+            if std::mem::replace(&mut logged, now_logged) < now_logged && may_wait {
+                progress = self.term.now();
+            }
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
         Err(Failure::Obstacle(format!("{who} did not stand still in time")))

@@ -45,6 +45,15 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     }
 }
 
+/// Why it may have changed all the same.
+pub fn doubt(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Option<String> {
+    if heritage.manifest.premises.has_unknown_inputs {
+        return Some("not all of its inputs are known, such as those of its children".into());
+    }
+    let name = premises::changed_variable_of_interpreter(term, setting, heritage)?;
+    Some(format!("the variable {} has changed, which it may have read", name.display()))
+}
+
 /// The kind of what was found, and the length of a file. To touch a file changes no input.
 fn outline(answer: &Answer) -> Option<(u32, u64)> {
     let &Answer::Found { mode, length, .. } = answer else { return None };

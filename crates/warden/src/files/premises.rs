@@ -368,23 +368,43 @@ pub(super) fn changed_source(
     })
 }
 
-/// At the first member: a variable that the program names, and for which this command has another value.
+/// At the first member: the variables for which this command has another value.
+fn changed_variables(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Vec<OsString> {
+    let (then, now) = (&heritage.manifest.premises.variables, variables(setting));
+    let changed = now.keys().chain(then.keys()).filter(|&it| now.get(it) != then.get(it));
+    changed.filter(|_| term.place() == 0).cloned().collect()
+}
+
+fn is_interpreter(program: &[u8]) -> bool {
+    memmem::find(program, b"\0Py_BytesMain\0").is_some()
+}
+
+/// Any of those, if the program is one that copies them all.
+pub(super) fn changed_variable_of_interpreter(
+    term: &impl Driver,
+    setting: &Setting,
+    heritage: &Heritage,
+) -> Option<OsString> {
+    let name = changed_variables(term, setting, heritage).into_iter().next()?;
+    let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]).ok()?;
+    fs::read(program).is_ok_and(|it| is_interpreter(&it) || it.starts_with(b"#!")).then_some(name)
+}
+
+/// One that the program names, and for which this command has another value.
 pub(super) fn changed_variable(
     term: &impl Driver,
     setting: &Setting,
     heritage: &Heritage,
 ) -> Option<OsString> {
-    let (then, now) = (&heritage.manifest.premises, variables(setting));
-    let changed = now.keys().chain(then.variables.keys()).filter(|&it| now.get(it) != then.variables.get(it));
-    let changed = Vec::from_iter(changed);
-    if changed.is_empty() || term.place() != 0 {
+    let (then, changed) = (&heritage.manifest.premises, changed_variables(term, setting, heritage));
+    if changed.is_empty() {
         return None;
     }
     let is_asked_for = |name: &[u8]| {
         marks_of_variable(name).iter().all(|it| then.asked.contains(it))
             && !OF_THE_MACHINE.iter().any(|it| name.ends_with(it.as_bytes()))
     };
-    if let Some(&name) = changed.iter().find(|it| is_asked_for(it.as_bytes())) {
+    if let Some(name) = changed.iter().find(|it| is_asked_for(it.as_bytes())) {
         return Some(name.clone());
     }
     let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]);
@@ -396,9 +416,9 @@ pub(super) fn changed_variable(
     paths.flat_map(fs::read).chain(setting.program[1..].iter().map(|it| it.as_bytes().to_vec())).find_map(
         |text| {
             // An interpreter has thousands of words, and reads none of them but its own.
-            let start = if memmem::find(&text, b"\0Py_BytesMain\0").is_some() { "PYTHON" } else { "" };
+            let start = if is_interpreter(&text) { "PYTHON" } else { "" };
             let mut candidates = changed.iter().filter(|it| it.as_bytes().starts_with(start.as_bytes()));
-            candidates.find(|it| names(&text, it.as_bytes())).map(|&it| it.clone())
+            candidates.find(|it| names(&text, it.as_bytes()) || may_compute(&text, it.as_bytes())).cloned()
         },
     )
 }
@@ -418,9 +438,36 @@ fn names(text: &[u8], name: &[u8]) -> bool {
     })
 }
 
+/// Whether a script that reads variables has a string which begins as this name does, and goes on with what it computes.
+fn may_compute(text: &[u8], name: &[u8]) -> bool {
+    let has = |word: &[u8]| memmem::find(text, word).is_some();
+    let is_stem = |&end: &usize| name[end - 1] == b'_' || name[end].is_ascii_digit();
+    let is_begun = |end: usize| {
+        memmem::find_iter(text, &name[..end]).any(|at| {
+            text[..at].last().is_some_and(|it| b"\"'".contains(it))
+                && text.get(at + end).is_some_and(|it| b"%{\"'".contains(it))
+        })
+    };
+    !text.starts_with(b"\x7fELF")
+        && (has(b"environ") || has(b"getenv"))
+        && (SHORT_NAME..name.len()).filter(is_stem).any(is_begun)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_script_may_put_a_name_together_from_its_beginning() {
+        let texts = [
+            "environ['SHOT_%d' % 7]",
+            "getenv(f\"SHOT_{i}\")",
+            "environ['SHOT_' + it]",
+            "open('SHOT_%d')",
+            "environ['SHOT_8']",
+        ];
+        assert_eq!(texts.map(|it| may_compute(it.as_bytes(), b"SHOT_7")), [true, true, true, false, false]);
+    }
 
     #[test]
     fn a_short_name_counts_only_where_it_stands_alone() {

@@ -33,6 +33,8 @@ const SPARE_BYTES: u64 = 32 << 20;
 pub struct Stashes {
     /// The job's `--data`. With that they must outlast a power cut.
     pub data: Option<PathBuf>,
+    /// Whether the other machines have their own. A job may then be resumed without this one, so it must hold no only copy.
+    pub is_data_private: bool,
     by_device: BTreeMap<u64, Stash>,
     /// The bin of each device, if it can have one.
     bins: BTreeMap<u64, Option<Bin>>,
@@ -105,6 +107,11 @@ fn free_beside(file: &File) -> io::Result<u64> {
 }
 
 impl Stashes {
+    /// The best place for what going back will need.
+    pub fn home(&self) -> Option<&Path> {
+        self.data.as_deref().filter(|_| !self.is_data_private)
+    }
+
     /// If a write of so many bytes to this file might fail for the room that a stash takes, empties that and says so.
     pub fn give_way(&mut self, file: &Path, bytes: u64) -> io::Result<bool> {
         if self.by_device.is_empty() {
@@ -128,10 +135,11 @@ impl Stashes {
         earlier: Option<&mut OldBytes>,
     ) -> io::Result<Option<OldBytes>> {
         let device = original.parent().unwrap_or(original).metadata()?.dev();
+        let home = self.home().map(PathBuf::from);
         let Stash { path, file, length, .. } = match self.by_device.entry(device) {
             Entry::Occupied(stash) => stash.into_mut(),
             Entry::Vacant(place) => {
-                let stash = Stash::create(device, original, self.data.as_deref())?;
+                let stash = Stash::create(device, original, home.as_deref())?;
                 self.new.push(stash.path.clone());
                 place.insert(stash)
             }

@@ -88,7 +88,7 @@ impl Tallies {
     ) -> Option<Arc<Sheet>> {
         let make = || {
             let is_durable = stashes.data.is_some();
-            let (path, file) = create(mount, original, stashes.data.as_deref(), is_durable)?;
+            let (path, file) = create(mount, original, stashes.home(), is_durable)?;
             let (cache, keeps_writes) =
                 ((is_durable && is_local(&path)).then(|| [boot(), mount]), keeps_writes(&path));
             records.push(Record::Tally(Box::new(TallyFile { path: path.clone().into(), disks, cache })));

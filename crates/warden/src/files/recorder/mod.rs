@@ -148,7 +148,7 @@ impl Recorder {
     /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
     pub fn begin(&mut self, interval: CheckpointId, last: CheckpointId) {
         let looks = self.looks.next(last == self.interval);
-        let data = self.stashes.data.take();
+        let data = (self.stashes.data.take(), self.stashes.is_data_private);
         let sections = std::mem::take(&mut self.sections);
         let to_be_remade = std::mem::take(&mut self.to_be_remade);
         let (drafts, (locks, mut records)) = (std::mem::take(&mut self.drafts), self.locks.next());
@@ -165,7 +165,7 @@ impl Recorder {
             staged,
             ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
         };
-        self.stashes.data = data;
+        (self.stashes.data, self.stashes.is_data_private) = data;
     }
 
     pub fn has_locks(&self) -> bool {
