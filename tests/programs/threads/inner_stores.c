@@ -1,6 +1,7 @@
 /* Under `continue`: a thread fills a record under an outer lock. Under an inner one it stores to some of those bytes in the way that the
    argument names, and mostly the values that are there. It unlocks the inner, and is killed. The inner lock's next holder must find just
-   the bytes that this way stores. They are told natively, where the same is done on two backgrounds. */
+   the bytes that this way stores. They are told natively, where the same is done on two backgrounds.
+   With -DRANKS the writer is a rank, which has a second thread if there is a second argument. */
 #include "stories.h"
 #include <immintrin.h>
 #include <poll.h>
@@ -9,11 +10,14 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <sys/utsname.h>
+#ifdef RANKS
+#include <lockclock.h>
+#endif
 
 enum { BYTES = 5 * 4096, OUTER = 0x11 };
 #define AVX512 __attribute__((target("avx512f,avx512vl")))
 
-static pthread_mutex_t outer = PTHREAD_MUTEX_INITIALIZER, inner = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t *outer, *inner;
 static unsigned char *record;
 static int ends[2];
 
@@ -58,13 +62,18 @@ static void store(unsigned char *at) {
 }
 
 static void *write_and_die(void *unused) {
-    pthread_mutex_lock(&outer);
+    pthread_mutex_lock(outer);
     memset(record, OUTER, BYTES);
     prepare(record + 64), store(record + 64);
-    pthread_mutex_lock(&inner);
+    pthread_mutex_lock(inner);
     store(record + 64);
-    pthread_mutex_unlock(&inner);
+    pthread_mutex_unlock(inner);
     raise(SIGKILL);
+    return unused;
+}
+
+static inline void *idle(void *unused) {
+    for (;;) pause();
     return unused;
 }
 
@@ -77,10 +86,19 @@ int main(int argc, char **argv) {
     prepare(one + 64), prepare(other + 64), memcpy(before, one, BYTES);
     store(one + 64), store(other + 64);
     handle_deaths();
-    record = aligned_alloc(4096, BYTES);
+#ifdef RANKS
+    record = lockclock_region("record", BYTES), outer = lockclock_region("locks", 2 * sizeof *outer), inner = outer + 1;
+    if (lockclock_rank() == 0) pthread_mutex_lock(outer), memset(record, 0xEE, BYTES), pthread_mutex_unlock(outer);
+    CHECK(!lockclock_barrier());
+    if (lockclock_rank() && argc > 2) start(idle, NULL);
+    if (lockclock_rank()) write_and_die(NULL);
+    CHECK(lockclock_barrier() == EOWNERDEAD);
+#else
+    record = aligned_alloc(4096, BYTES), outer = calloc(2, sizeof *outer), inner = outer + 1;
     memset(record, 0xEE, BYTES);
     pthread_join(start(write_and_die, NULL), NULL);
-    pthread_mutex_lock(&inner);
+#endif
+    pthread_mutex_lock(inner);
     for (int i = 0; i < BYTES; i++) {
         int is_stored = one[i] == other[i] && (before[i] == 0x55 || is("or") || is("swap"));
         if (record[i] != (is_stored ? one[i] : 0xEE)) return printf("byte %d, which is %sstored, holds %#x\n", i, is_stored ? "" : "not ", record[i]), 1;

@@ -30,3 +30,15 @@ fn by_atomics() {
 fn by_the_kernel() {
     saves_its_bytes(&Program::new("inner_stores.c"), &["uname", "poll", "name"]);
 }
+
+#[test]
+fn in_a_rank_with_one_thread_or_several() {
+    let program = Program::with_flags("inner_stores.c", &["-DRANKS", "-llockclock"]);
+    for way in ["masked", "scattered", "memset", "backwards", "overlapping", "swap", "failed-swap", "poll"] {
+        for threads in ["", "several"] {
+            let options = "--ranks 2 --on-failure continue --failure-timeout 1h --trust inner_stores";
+            let job = program.run(options, &format!("{way} {threads}"));
+            assert!(job.status.success(), "{way} {threads}: {}{}", job.stdout, job.stderr);
+        }
+    }
+}

@@ -221,8 +221,15 @@ impl Memory for SharedMemory {
     }
 
     fn patch(&mut self, page: Page, diff: &PageDiff) {
+        // To open a guarded copy would let another thread store there unseen.
+        if self.guarded.contains(&page) && census::may_be_several() {
+            let mut bytes = unsafe { *(page.start().0 as *const PageBytes) };
+            diff.write_to(&mut bytes);
+            unsafe { self.pages.discard(page..page.next(), page..page.next()) };
+            return unsafe { self.pages.install_read_only(page, &bytes) };
+        }
         self.unseal(page);
-        diff.write_to(unsafe { &mut *(page.start().0 as *mut PageBytes) });
+        unsafe { diff.store_to(page.start().0 as *mut u8) };
         if self.guarded.contains(&page) {
             protect_copy(page, MprotectFlags::empty());
         }
