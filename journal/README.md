@@ -543,3 +543,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Write-backs without a sign](3221-write-backs-without-a-sign.md)
 - [What has changed since the last answer](3240-what-has-changed-since-the-last-answer.md)
 - [Every way to store](3241-every-way-to-store.md)
+- [Each dimension of a section](3242-each-dimension-of-a-section.md)
+- [A watched counter](3243-a-watched-counter.md)

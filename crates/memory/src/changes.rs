@@ -75,15 +75,15 @@ impl Changes {
     }
 
     /// Changes every diff, and drops those that this leaves empty.
-    fn change_all(&mut self, change: impl Fn(&mut PageDiff)) {
-        let is_left = |diff: &mut PageDiff| {
-            change(diff);
+    fn change_all(&mut self, change: impl Fn(Page, &mut PageDiff)) {
+        let is_left = |page, diff: &mut PageDiff| {
+            change(page, diff);
             !diff.is_empty()
         };
         if let Some(rest) = &mut self.rest {
-            rest.retain(|_, diff| is_left(diff));
+            rest.retain(|&page, diff| is_left(page, diff));
         }
-        self.first.take_if(|(_, diff)| !is_left(diff));
+        self.first.take_if(|(page, diff)| !is_left(*page, diff));
         self.close_up();
     }
 
@@ -135,6 +135,10 @@ impl Changes {
 
     /// Drops the bytes for which `by` has a stamp at least as late.
     pub fn drop_covered(&mut self, by: &Self) {
+        if self.page_count() < by.page_count() {
+            return self
+                .change_all(|page, diff| by.get(page).into_iter().for_each(|it| diff.drop_covered(it)));
+        }
         for (page, covering) in by.iter() {
             if let Some(mut diff) = self.remove(page) {
                 diff.drop_covered(covering);
@@ -145,7 +149,7 @@ impl Changes {
 
     /// Gives every byte this clock.
     pub fn set_clock(&mut self, clock: Clock) {
-        self.change_all(|diff| diff.set_clock(clock));
+        self.change_all(|_, diff| diff.set_clock(clock));
     }
 
     /// The bytes whose clock is greater than `clock`.
@@ -162,7 +166,7 @@ impl Changes {
 
     /// Drops the bytes whose clock is `clock` or less.
     pub fn forget_through(&mut self, clock: Clock) {
-        self.change_all(|diff| diff.forget_through(clock));
+        self.change_all(|_, diff| diff.forget_through(clock));
     }
 
     /// The greatest stamp, or zero.

@@ -128,6 +128,10 @@ pub enum Bug {
     NodesWritesUnnamed,
     /// Nor where another worker of its node has.
     NeighboursStoresUnnamed,
+    /// A hand-over holds back nothing that has been written since the section's last one.
+    LaterWriteNotHeldBack,
+    /// A release does not say that the bytes which it saves are no longer held back.
+    ShrunkPageStaysHeldBack,
     /// A window lacks what the worker's open sections have stored there.
     WindowLacksOwnBytes,
     /// A window stays open through an acquire that the node has answered.

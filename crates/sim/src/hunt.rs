@@ -164,6 +164,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::MonitorsBlamed,
     Bug::NeighboursStoresUnnamed,
     Bug::NodesWritesUnnamed,
+    Bug::LaterWriteNotHeldBack,
+    Bug::ShrunkPageStaysHeldBack,
     Bug::MovedShardServesAtOnce,
     Bug::NestedBytesNotRepeated,
     Bug::NewcomerLeftIdle,

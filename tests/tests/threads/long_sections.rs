@@ -30,3 +30,22 @@ fn it_stores_to_scattered_pages() {
 fn it_allocates_freed_blocks_again() {
     ends("refills 200000");
 }
+
+#[test]
+fn it_frees_blocks_under_an_inner_lock() {
+    ends("frees 30000");
+}
+
+#[test]
+fn it_takes_all_of_a_tables_locks() {
+    ends_in_any_mode("locks 8000");
+    ends_in_any_mode("updates 2000");
+    ends_in_any_mode("unwinds 2000");
+}
+
+#[test]
+fn it_counts_its_progress_under_an_inner_lock_or_by_an_atomic() {
+    ends_in_any_mode("counts 3000");
+    ends_in_any_mode("logs 2000");
+    ends_in_any_mode("ticks 2000");
+}

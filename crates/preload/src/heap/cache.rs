@@ -313,6 +313,14 @@ impl Cache {
         if let Call::Unlock(saved) | Call::UnlockOwn(saved) | Call::Wait { lock: saved, .. } = call {
             self.waiting.iter_mut().for_each(|waiting| waiting.locks.retain(|lock| lock != saved));
             self.unsaved.remove(saved);
+            // Each inner section's frees would otherwise leave an entry.
+            self.waiting.dedup_by(|later, earlier| {
+                let are_alike = later.locks == earlier.locks;
+                if are_alike {
+                    earlier.blocks.append(&mut later.blocks);
+                }
+                are_alike
+            });
         }
     }
 

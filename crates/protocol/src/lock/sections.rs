@@ -2,6 +2,7 @@
 
 use super::guesses::Guesses;
 use crate::LockId;
+use crate::types::nest::Nest;
 use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
@@ -9,8 +10,6 @@ use rustc_hash::FxHashSet;
 /// A lock that a worker holds.
 pub(super) struct Held {
     pub lock: LockId,
-    /// The clock that it was shown, which may not have been saved.
-    pub shown: Clock,
     /// Bytes that were saved through other locks while this one was held. If the worker dies, this lock's
     /// next holder must see them all the same.
     pub owed: Shared<Changes>,
@@ -18,7 +17,9 @@ pub(super) struct Held {
 
 #[derive(Default)]
 pub(super) struct Sections {
-    pub held: Vec<Held>,
+    pub held: Nest<Held>,
+    /// The clocks that it was shown under those locks, but for some that have been saved.
+    pub shown: Vec<(LockId, Clock)>,
     pub guesses: Guesses,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
@@ -30,22 +31,43 @@ pub(super) struct Sections {
 
 impl Sections {
     pub fn holds(&self, lock: LockId) -> bool {
-        self.held.iter().any(|held| held.lock == lock)
+        self.held.position(lock).is_some()
     }
 
-    pub fn begin(&mut self, lock: LockId, shown: Clock) {
-        self.held.push(Held { lock, shown, owed: None });
+    /// Begins a section, which is shown a clock that may be `unsaved`.
+    pub fn begin(&mut self, lock: LockId, unsaved: Option<Clock>) {
+        self.held.push(lock, Held { lock, owed: None });
+        self.shown.extend(unsaved.map(|clock| (lock, clock)));
         self.used.insert(lock);
     }
 
     /// Notes a release, which ends the section unless the worker is to `keep` the lock. True if it is nested in another.
     pub fn release(&mut self, lock: LockId, changes: &Changes, keep: bool) -> bool {
         let nested = self.held.iter().any(|held| held.lock != lock);
-        let others = self.held.iter_mut().filter(|held| held.lock != lock);
-        change_all(others.map(|other| &mut other.owed), |owed| owed.merge(changes));
+        // It comes first, or what this lock is owed in common with the others would be copied.
+        if !keep {
+            self.end(lock);
+        }
+        if !changes.is_empty() {
+            let others = self.held.iter_mut().filter(|held| held.lock != lock);
+            change_all(others.map(|other| &mut other.owed), |owed| owed.merge(changes));
+        }
         self.used.insert(lock);
-        self.held.retain(|held| keep || held.lock != lock);
         nested
+    }
+
+    /// Ends a section, and gives what its lock was owed.
+    fn end(&mut self, lock: LockId) -> Shared<Changes> {
+        let owed = self.held.position(lock).and_then(|index| self.held[index].owed.take());
+        self.held.remove(lock);
+        self.shown.retain(|shown| shown.0 != lock);
+        owed
+    }
+
+    /// Ends the innermost section without a release, and gives it.
+    pub fn pop(&mut self) -> Option<Held> {
+        let lock = self.held.last()?.lock;
+        Some(Held { lock, owed: self.end(lock) })
     }
 
     /// Gives those of these locks that it has used and let go.

@@ -81,7 +81,7 @@ pub struct HeldBytes {
 }
 
 /// Once bytes of more pages than this are held back, other nodes are not told the values of a page between two others.
-const MOST_PAGES_TOLD: usize = 64;
+pub(crate) const MOST_PAGES_TOLD: usize = 64;
 
 impl HeldBytes {
     /// Whether other nodes are told a page's values, if a worker holds back bytes of `all` these.

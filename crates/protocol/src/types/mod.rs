@@ -11,6 +11,7 @@ pub(crate) mod ids;
 pub mod job;
 pub mod labels;
 pub(crate) mod limits;
+pub(crate) mod nest;
 pub(crate) mod news;
 mod node_ids;
 pub mod race;

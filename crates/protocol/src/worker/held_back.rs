@@ -14,19 +14,24 @@
 use super::Worker;
 use super::plan::{Ending, Step};
 use super::refresh::Outdated;
-use super::writes::Section;
+use super::writes::{Altered, Section};
 use crate::LockId;
-use crate::types::byte_set::{ByteSet, HeldBytes};
+use crate::types::byte_set::{ByteSet, HeldBytes, MOST_PAGES_TOLD};
 use crate::types::call::{Question, Refusal};
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Address, Changes, Page, PageDiff, Stamp};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 #[derive(Default)]
 pub(super) struct HeldBack {
     /// What the nodes have been told.
     bytes: BTreeMap<Page, HeldBytes>,
+    /// Those of its pages that have an atomic's bytes, and those whose values were left out.
+    with_atomics: BTreeSet<Page>,
+    untold: BTreeSet<Page>,
+    /// How many pages hand-overs have looked at.
+    considered: u64,
     has_told_registry: bool,
     /// What the node has published of those, until the worker is next shown others' writes.
     published: Changes,
@@ -53,33 +58,37 @@ impl Worker {
 
     /// Whether the section of this lock has stored over unsaved bytes of an outer one, other than on the worker's stack.
     pub fn builds_on_outer(&self, lock: LockId) -> bool {
-        self.writes.sections.iter().any(|section| section.lock == lock && section.builds_on_outer)
+        self.writes.sections.of(lock).is_some_and(|section| section.builds_on_outer)
     }
 
     /// Whether outer sections have unsaved bytes from before this lock was taken.
     pub fn has_unsaved_outside(&self, lock: LockId) -> bool {
-        self.builds_on_outer(lock) || self.writes.unreleased_outside(Some(lock)).next().is_some()
+        self.builds_on_outer(lock)
+            || self
+                .writes
+                .unreleased_pages()
+                .any(|page| self.writes.unreleased_outside(Some(lock), page).is_some())
     }
 
     /// The bytes that an unlock of this lock would have saved at the worker's last lock call or publication.
     pub fn written_under(&self, lock: LockId) -> impl Iterator<Item = Range<Address>> {
-        self.writes.sections.iter().filter(move |section| section.lock == lock).flat_map(Section::written)
+        self.writes.sections.of(lock).into_iter().flat_map(Section::written)
+    }
+
+    /// How many pages its hand-overs have looked at, all together.
+    pub fn pages_considered(&self) -> u64 {
+        self.held_back.considered
     }
 
     /// Whether its node may have cut a section since its last answer.
     pub fn may_be_cut(&self) -> bool {
-        self.held_back.bytes.values().any(|held| !held.atomic.is_empty())
-    }
-
-    pub(super) fn plan_cut(&mut self, lock: LockId) {
-        let around = self.writes.sections.iter_mut().rev().skip_while(|it| it.lock != lock);
-        around.for_each(|it| it.is_cut = true);
+        !self.held_back.with_atomics.is_empty()
     }
 
     /// An unlock saves all that was written in its section and those within it.
     pub(super) fn plan_end_of_cuts(&mut self, lock: LockId) {
         if self.is_outlived {
-            self.writes.sections.iter_mut().skip_while(|it| it.lock != lock).for_each(|it| it.is_cut = false);
+            self.writes.end_cuts_from(lock);
         }
     }
 
@@ -105,18 +114,44 @@ impl Worker {
     /// `atomic` are the bytes that an atomic or an initialiser has just written.
     fn hold_back(&mut self, inner: Option<LockId>, atomic: BTreeMap<Page, ByteSet>, interrupts: bool) {
         // Those of the known bytes that others have overwritten, or freed, are no longer among the unreleased ones.
-        let with_known = |(page, diff)| match self.held_back.bytes.get(&page) {
-            Some(known) => (page, ByteSet::of(&diff).with(&self.left_of(page, known))),
-            None => (page, ByteSet::of(&diff)),
+        let with_known = |page| {
+            let set = ByteSet::of(&self.writes.unreleased_outside(inner, page)?);
+            let left = self.held_back.bytes.get(&page).map(|known| self.left_of(page, known));
+            Some((page, left.iter().fold(set, ByteSet::with)))
         };
-        let pages =
-            self.note_held_back(self.writes.unreleased_outside(inner).map(with_known).collect(), &atomic);
+        let due = self.due_pages(&atomic);
+        let sets = due.iter().copied().filter_map(with_known).collect();
+        self.held_back.considered += due.len() as u64;
+        let pages = self.note_held_back(sets, &atomic);
+        if !self.held_back.bytes.is_empty() {
+            // What the inner mutex was to carry is due again, in case its release never comes.
+            let is_known = |page: &Page| {
+                let known = self.held_back.bytes.get(page).map(|known| &known.set);
+                self.writes.unreleased(*page).is_none_or(|diff| known == Some(&ByteSet::of(diff)))
+            };
+            let left = due.into_iter().filter(|page| inner.is_some() && !is_known(page)).collect();
+            self.writes.altered.get_or_insert_default().any = left;
+        }
         if !pages.is_empty() {
             self.steps.push_front(Step::Send(Request::HoldBack { pages, interrupts }.into()));
             if !std::mem::replace(&mut self.held_back.has_told_registry, true) {
                 self.steps.push_front(Step::Ask(Question::HoldsBack));
             }
         }
+    }
+
+    /// The pages of which a hand-over may have something new to tell. Whether a page's values are told depends on its neighbours.
+    fn due_pages(&self, atomic: &BTreeMap<Page, ByteSet>) -> BTreeSet<Page> {
+        let HeldBack { bytes, untold, .. } = &self.held_back;
+        let Some(Altered { any, .. }) = &self.writes.altered else {
+            return self.writes.unreleased_pages().collect();
+        };
+        let around = any.iter().flat_map(|&page| [Page(page.0.saturating_sub(1)), page, page.next()]);
+        let lack_values = !atomic.is_empty() || self.may_be_cut() || bytes.len() <= MOST_PAGES_TOLD;
+        around
+            .chain(atomic.keys().copied())
+            .chain(untold.iter().copied().take_while(|_| lack_values))
+            .collect()
     }
 
     fn left_of(&self, page: Page, known: &HeldBytes) -> ByteSet {
@@ -130,7 +165,7 @@ impl Worker {
         atomic: &BTreeMap<Page, ByteSet>,
     ) -> Vec<(Page, HeldBytes)> {
         let needs_values = !atomic.is_empty() || self.may_be_cut();
-        let known = &mut self.held_back.bytes;
+        let HeldBack { bytes: known, with_atomics, untold, .. } = &mut self.held_back;
         sets.keys().for_each(|&page| _ = known.entry(page).or_default());
         let mut changed = Vec::new();
         for (page, set) in sets {
@@ -141,17 +176,28 @@ impl Worker {
             let latest = self.writes.unreleased(page).map_or(Stamp::ZERO, PageDiff::latest);
             let held = HeldBytes { set, written, atomic, latest };
             if known[&page] != held {
+                _ = if held.atomic.is_empty() {
+                    with_atomics.remove(&page)
+                } else {
+                    with_atomics.insert(page)
+                };
+                _ = if is_told || held.set.is_empty() { untold.remove(&page) } else { untold.insert(page) };
                 known.insert(page, held.clone());
                 changed.push((page, held));
             }
         }
-        known.retain(|_, held| !held.set.is_empty());
+        changed.iter().filter(|(_, held)| held.set.is_empty()).for_each(|(page, _)| _ = known.remove(page));
+        if known.is_empty() {
+            self.writes.altered = None;
+        }
         changed
     }
 
     /// Has the release that is being made followed by a publication, and then by the word that its bytes are free.
     pub(super) fn let_go_of_released(&mut self) {
-        let shrunk = self.held_back.bytes.iter().filter_map(|(&page, known)| {
+        let Some(Altered { shrunk, .. }) = &mut self.writes.altered else { return };
+        let shrunk = std::mem::take(shrunk).into_iter().filter_map(|page| {
+            let known = self.held_back.bytes.get(&page)?;
             let left = self.left_of(page, known);
             (left != known.set).then_some((page, left))
         });

@@ -135,9 +135,8 @@ impl Worker {
         self.meetings.pass = resumption.pass;
         self.expects_order = resumption.expects_order;
         for &(lock, is_cut) in &resumption.programs {
-            if let Some(section) = self.writes.section(lock) {
-                (section.is_programs, section.is_cut) = (true, is_cut);
-            }
+            self.note_programs_lock(lock);
+            self.writes.set_cut(lock, is_cut);
         }
         for section in self.writes.sections.iter_mut().filter(|it| resumption.partly_saved.contains(&it.lock))
         {

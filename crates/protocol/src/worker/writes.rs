@@ -7,9 +7,10 @@
 
 use crate::LockId;
 use crate::types::byte_set::ByteSet;
+use crate::types::nest::Nest;
 use crate::types::shared::{Shared, are_same, change_all};
 use lockclock_memory::{Address, Changes, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use std::sync::Arc;
 /// stack. There its release takes whole the words that it changes from then on: dead frames lie beside almost every local variable.
 /// If that takes an outer section's byte of a live frame, nothing tells whether the inner one has stored it, so the outer one is cut.
 const MOST_WATCHED: u64 = 2048;
+/// About what each separate write in a diff takes, however few its bytes are.
+const LAYER_BYTES: usize = 64;
 const ALL_PAGES: Range<Page> = Page(0)..Page(u64::MAX);
 
 /// A lock that is held.
@@ -71,9 +74,25 @@ impl Section {
 /// already there.
 type Pages = BTreeMap<Page, Shared<PageDiff>>;
 
+/// The pages on which the unreleased bytes have changed, so that what is [held back](super::held_back) need not all be looked at again.
+#[derive(Default)]
+pub(super) struct Altered {
+    /// In any way, since the last hand-over.
+    pub any: BTreeSet<Page>,
+    /// By losing some, since the last release.
+    pub shrunk: BTreeSet<Page>,
+}
+
 #[derive(Default)]
 pub(super) struct Writes {
-    pub sections: Vec<Section>,
+    pub sections: Nest<Section>,
+    /// For some pages, how many sections had been entered when all that were open listed the page.
+    listed: BTreeMap<Page, u64>,
+    /// False if no section [has unsaved bytes](Section::has_unsaved), or is cut.
+    may_have_unsaved: bool,
+    may_have_cut: bool,
+    /// It is kept only while any bytes are held back.
+    pub altered: Option<Altered>,
     /// The bytes of the open sections that no release has taken to the image.
     unreleased: Changes,
     /// The diffs of the last release that other sections have too, while they are being published.
@@ -88,7 +107,44 @@ pub(super) struct Writes {
 
 impl Writes {
     pub fn section(&mut self, lock: LockId) -> Option<&mut Section> {
-        self.sections.iter_mut().find(|section| section.lock == lock)
+        self.sections.position(lock).map(|index| &mut self.sections[index])
+    }
+
+    fn position(&self, lock: LockId) -> usize {
+        self.sections.position(lock).expect("the lock is held")
+    }
+
+    /// Marks the section of this lock as cut, and those around it.
+    pub fn cut_through(&mut self, lock: LockId) {
+        let innermost = self.position(lock);
+        self.sections[..=innermost].iter_mut().for_each(|section| section.is_cut = true);
+        self.may_have_cut = true;
+    }
+
+    /// Says whether just that one is.
+    pub fn set_cut(&mut self, lock: LockId, is_cut: bool) {
+        self.section(lock).into_iter().for_each(|section| section.is_cut = is_cut);
+        self.may_have_cut |= is_cut;
+    }
+
+    /// Neither that one nor any within it is cut any more.
+    pub fn end_cuts_from(&mut self, lock: LockId) {
+        if self.may_have_cut {
+            let outermost = self.position(lock);
+            self.sections[outermost..].iter_mut().for_each(|section| section.is_cut = false);
+            self.may_have_cut = outermost > 0;
+        }
+    }
+
+    pub fn cut_sections(&self) -> impl Iterator<Item = &Section> {
+        self.sections.iter().take_while(|_| self.may_have_cut).filter(|section| section.is_cut)
+    }
+
+    fn note_shrunk(&mut self, pages: impl IntoIterator<Item = Page>) {
+        planted::bug!(ShrunkPageStaysHeldBack => return);
+        if let Some(Altered { any, shrunk }) = &mut self.altered {
+            pages.into_iter().for_each(|page| _ = (any.insert(page), shrunk.insert(page)));
+        }
     }
 
     pub fn in_section(&self) -> bool {
@@ -104,20 +160,23 @@ impl Writes {
     pub fn enter(&mut self, lock: LockId, is_watched: bool) {
         let unseen = if is_watched { Page(0)..Page(0) } else { ALL_PAGES };
         let pages = Pages::new();
-        self.sections.push(Section {
+        self.sections.push(
             lock,
-            has_unsaved: false,
-            has_written: false,
-            is_partly_saved: false,
-            is_programs: false,
-            is_cut: false,
-            builds_on_outer: false,
-            watched: 0,
-            unseen,
-            seen_until: None,
-            dead_below: Address(0),
-            pages,
-        });
+            Section {
+                lock,
+                has_unsaved: false,
+                has_written: false,
+                is_partly_saved: false,
+                is_programs: false,
+                is_cut: false,
+                builds_on_outer: false,
+                watched: 0,
+                unseen,
+                seen_until: None,
+                dead_below: Address(0),
+                pages,
+            },
+        );
     }
 
     pub fn wants_stores(&self) -> bool {
@@ -192,7 +251,7 @@ impl Writes {
         {
             innermost.watched += 1;
             if innermost.watched == MOST_WATCHED {
-                for section in &mut self.sections {
+                for section in self.sections.iter_mut() {
                     section.unseen = stack.clone();
                     section.seen_until.get_or_insert(now);
                 }
@@ -215,19 +274,23 @@ impl Writes {
         self.outside(self.sections.last(), page)
     }
 
-    /// The unreleased bytes that the unlock of `lock` would leave.
-    pub fn unreleased_outside(&self, lock: Option<LockId>) -> impl Iterator<Item = (Page, PageDiff)> {
-        let section = self.sections.iter().find(|section| Some(section.lock) == lock);
-        self.unreleased.pages().filter_map(move |page| Some((page, self.outside(section, page)?)))
+    /// A page's unreleased bytes that the unlock of `lock` would leave.
+    pub fn unreleased_outside(&self, lock: Option<LockId>, page: Page) -> Option<PageDiff> {
+        self.outside(lock.and_then(|lock| self.sections.of(lock)), page)
     }
 
     pub fn leave(&mut self, lock: LockId) {
-        self.sections.retain(|section| section.lock != lock);
+        self.sections.remove(lock);
+        if self.sections.is_empty() {
+            (self.may_have_unsaved, self.may_have_cut) = (false, false);
+            self.listed.clear();
+        }
     }
 
     /// Unbinds a section's writes from its own lock, unless that has become the outermost, and gives them.
     pub fn leave_to_outer(&mut self, lock: LockId) -> Changes {
-        let index = self.sections.iter().position(|it| it.lock == lock).expect("the lock is held");
+        let index = self.position(lock);
+        self.listed.clear();
         let [.., outer, section] = &mut self.sections[..=index] else { return Changes::default() };
         outer.has_unsaved |= std::mem::take(&mut section.has_unsaved);
         let pages = std::mem::take(&mut section.pages).into_iter();
@@ -236,16 +299,19 @@ impl Writes {
 
     /// Forgets the open sections, with their writes.
     pub fn abandon(&mut self) {
-        (self.sections, self.unreleased) = Default::default();
+        self.note_shrunk(Vec::from_iter(self.unreleased.pages()));
+        (self.sections, self.unreleased, self.listed) = Default::default();
     }
 
     /// Forgets the bytes of these pages that have yet to leave the worker.
     pub fn forget(&mut self, pages: &Range<Page>) {
+        self.note_shrunk(Vec::from_iter(self.unreleased.pages_within(pages.clone())));
+        self.listed.extract_if(pages.clone(), |_, _| true).for_each(drop);
         for layer in [&mut self.unlocked, &mut self.unreleased] {
             let dead = Vec::from_iter(layer.pages_within(pages.clone()));
             dead.into_iter().for_each(|page| _ = layer.remove(page));
         }
-        for section in &mut self.sections {
+        for section in self.sections.iter_mut() {
             section.pages.extract_if(pages.clone(), |_, _| true).for_each(drop);
         }
     }
@@ -265,6 +331,7 @@ impl Writes {
         diff.drop_covered(dead);
         let has_lost = diff.len() < before;
         self.unreleased.absorb(page, diff);
+        self.note_shrunk(has_lost.then_some(page));
         has_lost
     }
 
@@ -276,19 +343,31 @@ impl Writes {
             }
             return self.unlocked.absorb(page, diff);
         };
-        innermost.has_unsaved |= !diff.is_empty();
-        let diffs = self.sections.iter_mut().map(|section| section.pages.entry(page).or_default());
         if diff.is_empty() {
-            return diffs.for_each(drop);
+            return self.list(page);
         }
+        (innermost.has_unsaved, self.may_have_unsaved) = (true, true);
+        let is_noted = true;
+        planted::bug!(LaterWriteNotHeldBack => let is_noted = false);
+        self.altered.iter_mut().filter(|_| is_noted).for_each(|altered| _ = altered.any.insert(page));
+        let diffs = self.sections.iter_mut().map(|section| section.pages.entry(page).or_default());
         change_all(diffs, |earlier| _ = earlier.merge(&diff));
         self.unreleased.absorb(page, diff);
         self.sections.iter_mut().for_each(|section| section.has_written = true);
     }
 
+    /// Notes that the open sections could have stored to a page.
+    fn list(&mut self, page: Page) {
+        let earlier =
+            (self.sections.len() > 2).then(|| self.listed.insert(page, self.sections.entered())).flatten();
+        let first = earlier.map_or(0, |entered| self.sections.after(entered));
+        self.sections[first..].iter_mut().for_each(|section| _ = section.pages.entry(page).or_default());
+    }
+
     /// Takes a page's unreleased bytes out of the only section.
     pub fn unbind(&mut self, page: Page) -> Option<PageDiff> {
         let diff = self.unreleased.remove(page)?;
+        self.note_shrunk([page]);
         let bound = self.sections.iter_mut().filter_map(|section| section.pages.get_mut(&page));
         change_all(bound, |bound| bound.drop_covered(&diff));
         Some(diff)
@@ -297,16 +376,18 @@ impl Writes {
     /// The outermost lock with unsaved writes that were made before `inner` was taken. A release of that lock
     /// saves every unsaved write, since all later ones are bound to it as well.
     pub fn unsaved_outside(&self, inner: LockId) -> Option<LockId> {
-        let mut outer = self.sections.iter().take_while(|section| section.lock != inner);
+        let mut outer =
+            self.sections.iter().take_while(|section| self.may_have_unsaved && section.lock != inner);
         outer.find(|section| section.has_unsaved).map(|section| section.lock)
     }
 
     /// The section of `lock` is about to be saved so far, and with it those within it.
     pub fn note_cut(&mut self, lock: LockId) {
-        let outermost = self.sections.iter().position(|it| it.lock == lock).expect("the lock is held");
-        let innermost = self.sections.iter().rposition(|it| it.is_programs && it.has_unsaved);
+        let outermost = self.position(lock);
+        let sections = if self.may_have_unsaved { &self.sections[..] } else { &[] };
+        let innermost = sections.iter().rposition(|it| it.is_programs && it.has_unsaved);
         if let Some(innermost) = innermost.filter(|&innermost| innermost >= outermost) {
-            self.sections[..=innermost].iter_mut().for_each(|section| section.is_cut = true);
+            self.cut_through(self.sections[innermost].lock);
         }
     }
 
@@ -314,11 +395,16 @@ impl Writes {
     ///
     /// If its stores were not all seen, that includes the other open sections' bytes in each word that it changes. Otherwise
     /// the lock's next holder could find a counter with one byte from each of two values.
-    pub fn take_section(&mut self, lock: LockId) -> (Changes, Vec<Page>) {
-        for within in self.sections.iter_mut().skip_while(|section| section.lock != lock) {
-            within.has_unsaved = false;
+    pub fn take_section(&mut self, lock: LockId, goes_on: bool) -> (Changes, Vec<Page>) {
+        let index = self.position(lock);
+        if self.may_have_unsaved {
+            self.sections[index..].iter_mut().for_each(|within| within.has_unsaved = false);
+            self.may_have_unsaved = index > 0;
         }
-        let section = self.section(lock).expect("the lock is held");
+        if goes_on {
+            self.listed.clear();
+        }
+        let section = &mut self.sections[index];
         let (pages, unseen) = (std::mem::take(&mut section.pages), section.unseen.clone());
         let (seen_until, dead_below) = (section.seen_until, section.dead_below);
         let opened = pages.keys().copied().collect();
@@ -330,7 +416,8 @@ impl Writes {
         let mut changes: Changes =
             pages.into_iter().filter_map(|(page, diff)| Some((page, Arc::unwrap_or_clone(diff?)))).collect();
         if self.sections.len() == 1 {
-            self.unreleased = Changes::default();
+            let unreleased = std::mem::take(&mut self.unreleased);
+            self.note_shrunk(unreleased.pages());
         } else {
             planted::bug!(TornWord => let completions = Changes::default());
             if seen_until.is_some() {
@@ -338,6 +425,7 @@ impl Writes {
             }
             changes.extend(completions);
             self.unreleased.drop_covered(&changes);
+            self.note_shrunk(changes.pages());
         }
         (changes, opened)
     }
@@ -350,7 +438,8 @@ impl Writes {
             let Some(unsaved) = self.unreleased.get(page) else { continue };
             let taken = ByteSet::of(diff).among(&ByteSet::of(unsaved));
             let live = dead_below.0.saturating_sub(page.start().0) as usize..PAGE_SIZE;
-            for section in &mut self.sections {
+            self.may_have_cut = true;
+            for section in self.sections.iter_mut() {
                 let Some(Some(bound)) = section.pages.get(&page) else { continue };
                 section.is_cut |= ByteSet::of(bound).among(&taken).meets(live.clone());
             }
@@ -360,7 +449,11 @@ impl Writes {
     /// Whether the other sections would send more than `most` of the last release's bytes again. If so, a publication
     /// must follow that release.
     pub fn would_repeat(&mut self, most: usize) -> bool {
-        let repeats = self.repeated.values().flatten().map(|diff| diff.len() * (Arc::strong_count(diff) - 1));
+        let repeats = self
+            .repeated
+            .values()
+            .flatten()
+            .map(|diff| diff.len().max(diff.layers() * LAYER_BYTES) * (Arc::strong_count(diff) - 1));
         if repeats.sum::<usize>() <= most {
             self.repeated.clear();
         }
@@ -370,7 +463,8 @@ impl Writes {
     /// That publication is done, so the other sections need not have those bytes.
     pub fn forget_repeated(&mut self) {
         let published = std::mem::take(&mut self.repeated);
-        for section in &mut self.sections {
+        self.listed.clear();
+        for section in self.sections.iter_mut() {
             section
                 .pages
                 .retain(|page, diff| published.get(page).is_none_or(|published| !are_same(diff, published)));
@@ -379,9 +473,9 @@ impl Writes {
 
     fn completions(&self, pages: &Pages, unseen: Range<Page>, seen_until: Option<Stamp>) -> Changes {
         let mut completions = Changes::default();
-        for other in self.sections.iter().filter(|other| !other.pages.is_empty()) {
-            for (&page, diff) in pages.range(unseen.clone()) {
-                if let (Some(diff), Some(Some(outer))) = (diff, other.pages.get(&page))
+        for (&page, diff) in pages.range(unseen).filter_map(|(page, diff)| Some((page, diff.as_ref()?))) {
+            for other in self.sections.iter() {
+                if let Some(Some(outer)) = other.pages.get(&page)
                     && !Arc::ptr_eq(diff, outer)
                 {
                     let later = seen_until.map(|stamp| diff.stamped_after(stamp));
@@ -426,17 +520,23 @@ impl Writes {
         self.layers().flat_map(move |layer| layer.pages_within(pages.clone()))
     }
 
-    /// Those bytes but for the posted ones, in stages: what was written before each lock was taken, and then the rest.
-    pub fn stages(&self) -> impl Iterator<Item = (Changes, Option<LockId>)> {
-        let before = |section: &Section| {
-            let within =
-                section.pages.iter().filter_map(|(&page, diff)| Some((page, (**diff.as_ref()?).clone())));
-            let mut earlier = self.unreleased.clone();
-            earlier.drop_covered(&within.collect());
-            (earlier, Some(section.lock))
-        };
-        let locked = self.sections.iter().map(before).chain([(self.unreleased.clone(), None)]);
-        [(self.unlocked.clone(), None)].into_iter().chain(locked)
+    /// Those bytes but for the posted ones, in stages: what was written before each lock was taken, and then the rest. Each is in one.
+    pub fn stages(&self) -> Vec<(Changes, Option<LockId>)> {
+        let (mut stages, mut left) = (vec![(self.unlocked.clone(), None)], self.unreleased.clone());
+        for (index, section) in self.sections.iter().enumerate() {
+            let outer = index.checked_sub(1).map(|it| &self.sections[it]);
+            let is_alike = |page| match (outer.and_then(|it| it.bound_on(page)), section.bound_on(page)) {
+                (Some(outer), Some(own)) => std::ptr::eq(outer, own),
+                _ => false,
+            };
+            let pages = left.iter().filter(|&(page, _)| !is_alike(page));
+            let earlier: Changes =
+                pages.map(|(page, diff)| (page, section.outside(page, diff.clone()))).collect();
+            left.drop_covered(&earlier);
+            stages.push((earlier, Some(section.lock)));
+        }
+        stages.push((left, None));
+        stages
     }
 
     /// Adds those bytes to what the image has of the page.

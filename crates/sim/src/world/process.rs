@@ -127,6 +127,11 @@ impl World {
         self.processes.get(&id).is_some_and(|process| process.task.is_none())
     }
 
+    /// A worker's page logic.
+    pub fn worker(&self, id: WorkerId) -> &Worker {
+        &self.processes[&id].worker
+    }
+
     /// How often a worker has read a page of its node's image, or one of its copies.
     pub fn looks_of(&self, id: WorkerId) -> u64 {
         self.processes[&id].memory.looks()

@@ -1,6 +1,6 @@
 //! A call in a long section costs what has changed since the last, and not all that the section has done.
 
-use crate::story::{Story, after};
+use crate::story::{Story, after, read, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{OnFailure, SHARED_BASE};
@@ -90,4 +90,52 @@ fn so_does_the_use_of_a_freed_block() {
             t.just(Call::Rewrite { range, after: t.time() }).await;
         });
     }
+}
+
+fn inner(index: u64) -> LockId {
+    LockId(after(SHARED_BASE, 4096 + 8 * index))
+}
+
+#[test]
+fn and_a_lock_that_is_taken_and_kept() {
+    grows_evenly(OnFailure::Stop, async |t, index| t.lock(inner(index)).await);
+}
+
+/// Worker 0 is in a section that a death would discard. It has handed a word over at an inner unlock, and then another.
+fn handed_over_twice() -> Story {
+    let mut story = Story::in_pairs(OnFailure::Continue);
+    story.does(0, async |t| {
+        t.lock(LOCK).await;
+        for index in [0, 5] {
+            t.set(page(index), 42).await;
+            t.lock(inner(0)).await;
+            t.unlock(inner(0)).await;
+        }
+    });
+    story
+}
+
+#[test]
+pub fn each_hand_over_holds_back_what_is_new_until_the_unlock() {
+    let mut story = handed_over_twice();
+    let reading = story.starts(4, async |t| read(&t, inner(0), page(5)).await);
+    story.settle();
+    story.does(0, async |t| t.unlock(LOCK).await);
+    assert_eq!(story.finishes(reading), 42);
+}
+
+#[test]
+fn a_hand_over_looks_only_at_the_pages_that_have_changed() {
+    let [few, many] = [20, 200].map(|steps| {
+        let mut story = Story::in_pairs(OnFailure::Continue);
+        story.does(0, async |t| t.lock(LOCK).await);
+        for index in 0..steps {
+            story.does(0, async move |t| {
+                t.set(page(index), 1).await;
+                write(&t, inner(0), after(SHARED_BASE, 8192), index).await;
+            });
+        }
+        story.world.worker(WorkerId(0)).pages_considered()
+    });
+    assert!(many <= 15 * few, "{few} pages have become {many}");
 }

@@ -53,6 +53,8 @@ catches! {
     unsaved_at_a_breach: BreachMissesUnsavedReleases by a_breach_waits_for_a_release_that_has_yet_to_reach_its_home saying "wrong byte",
     unnamed_store: NeighboursStoresUnnamed by it_sees_what_a_neighbour_has_published saying "missed a store",
     unnamed_write: NodesWritesUnnamed by and_what_another_node_has saying "missed a store",
+    later_write: LaterWriteNotHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "wrong byte",
+    never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",

@@ -77,7 +77,7 @@ impl LockUser {
         if !self.sections(worker).holds(lock) {
             let shown = self.token(lock).releases.clock();
             self.note_turn(lock, cx);
-            self.sections(worker).begin(lock, shown);
+            self.sections(worker).begin(lock, Some(shown));
         }
     }
 

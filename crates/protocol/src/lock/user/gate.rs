@@ -56,7 +56,7 @@ impl LockUser {
 
     /// The bytes that a worker has saved through other locks while it has held this one.
     pub fn saved_within(&self, worker: WorkerId, lock: LockId) -> Option<&Changes> {
-        self.sections.get(&worker)?.held.iter().find(|held| held.lock == lock)?.owed.as_deref()
+        self.sections.get(&worker)?.held.of(lock)?.owed.as_deref()
     }
 
     /// Sees that all of a lock's releases which this node knows get to their home, and gives the last clock.

@@ -21,7 +21,32 @@ use std::time::Duration;
 const PATIENCE: Duration = Duration::from_secs(1);
 const PATIENT_TICKS: u32 = (PATIENCE.as_micros() / TICK.as_micros()) as u32;
 
-type Bytes = BTreeMap<Page, HeldBytes>;
+/// What one worker holds back.
+#[derive(Default)]
+struct Bytes {
+    pages: BTreeMap<Page, HeldBytes>,
+    /// How many of those have bytes of atomics or initialisers.
+    with_atomics: usize,
+}
+
+impl Bytes {
+    fn get(&self, page: &Page) -> Option<&HeldBytes> {
+        self.pages.get(page)
+    }
+
+    fn has_atomics(&self) -> bool {
+        self.with_atomics > 0
+    }
+
+    fn apply(&mut self, changes: Vec<(Page, HeldBytes)>) {
+        for (page, held) in changes {
+            self.with_atomics += usize::from(!held.set.is_empty() && !held.atomic.is_empty());
+            let old =
+                if held.set.is_empty() { self.pages.remove(&page) } else { self.pages.insert(page, held) };
+            self.with_atomics -= usize::from(old.is_some_and(|old| !old.atomic.is_empty()));
+        }
+    }
+}
 
 /// What one of this node's workers holds back.
 #[derive(Default)]
@@ -34,7 +59,8 @@ struct Own {
 impl Own {
     /// These pages as the nodes are told of them.
     fn told(&self, mut pages: Vec<(Page, HeldBytes)>) -> Vec<(Page, HeldBytes)> {
-        for (_, held) in pages.iter_mut().filter(|(page, _)| !HeldBytes::are_values_told(&self.bytes, *page))
+        for (_, held) in
+            pages.iter_mut().filter(|(page, _)| !HeldBytes::are_values_told(&self.bytes.pages, *page))
         {
             held.written = None;
         }
@@ -71,7 +97,7 @@ impl HeldBack {
     /// Tells every node of a change by one of this node's workers.
     pub fn announce(&mut self, worker: WorkerId, pages: Vec<(Page, HeldBytes)>, cx: &mut Context) {
         let own = self.own.entry(worker).or_default();
-        apply(&mut own.bytes, pages.clone());
+        own.bytes.apply(pages.clone());
         own.await_notes(cx.view.nodes());
         // Whoever hears of these bytes and stores over them must stamp that later.
         cx.time =
@@ -81,14 +107,14 @@ impl HeldBack {
 
     /// Whether one of this node's workers holds bytes of atomics or initialisers back.
     pub fn has_atomics(&self, worker: WorkerId) -> bool {
-        self.own.get(&worker).is_some_and(|own| has_atomics(&own.bytes))
+        self.own.get(&worker).is_some_and(|own| own.bytes.has_atomics())
     }
 
     /// Whether a release of that worker's has any byte that it holds back.
     pub fn has_any_of(&self, worker: WorkerId, changes: &Changes) -> bool {
-        let mut pages = self.own.get(&worker).into_iter().flat_map(|own| &own.bytes);
-        pages.any(|(&page, held)| {
-            changes.get(page).is_some_and(|it| !ByteSet::of(it).among(&held.set).is_empty())
+        let Some(Own { bytes, .. }) = self.own.get(&worker) else { return false };
+        changes.iter().any(|(page, diff)| {
+            bytes.get(&page).is_some_and(|held| !ByteSet::of(diff).among(&held.set).is_empty())
         })
     }
 
@@ -99,7 +125,7 @@ impl HeldBack {
             held.set.confine(&mut diff);
             Some((page, diff))
         };
-        self.own.get(&worker).into_iter().flat_map(|own| &own.bytes).filter_map(values).collect()
+        self.own.get(&worker).into_iter().flat_map(|own| &own.bytes.pages).filter_map(values).collect()
     }
 
     /// Takes these bytes of its off the list, unless it has written them again.
@@ -152,7 +178,7 @@ impl HeldBack {
             own.unheard = cx.view.nodes().collect();
             cx.broadcast(&Message::HeldBack(
                 worker,
-                HoldingBack::All(own.told(Vec::from_iter(own.bytes.clone()))),
+                HoldingBack::All(own.told(Vec::from_iter(own.bytes.pages.clone()))),
             ));
         }
     }
@@ -173,7 +199,7 @@ impl HeldBack {
             }
             HoldingBack::Noted => {
                 self.own.entry(worker).and_modify(|own| own.hear(from));
-                self.own.retain(|_, own| !(own.bytes.is_empty() && own.unheard.is_empty()));
+                self.own.retain(|_, own| !(own.bytes.pages.is_empty() && own.unheard.is_empty()));
                 return Vec::new();
             }
             // Those bytes have been saved meanwhile.
@@ -184,13 +210,13 @@ impl HeldBack {
             return Vec::new();
         }
         let news = pages.iter().filter(|(_, held)| !held.set.is_empty()).map(|&(page, _)| page).collect();
-        apply(self.known.entry(worker).or_default(), pages);
-        if has_atomics(&self.known[&worker]) {
+        self.known.entry(worker).or_default().apply(pages);
+        if self.known[&worker].has_atomics() {
             self.changers.entry(worker).or_insert(Changer { node: from, waited: 0 });
         } else {
             self.changers.remove(&worker);
         }
-        self.known.retain(|_, bytes| !bytes.is_empty());
+        self.known.retain(|_, bytes| !bytes.pages.is_empty());
         news
     }
 
@@ -202,7 +228,7 @@ impl HeldBack {
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Page> {
-        self.known.values().flat_map(Bytes::keys).copied()
+        self.known.values().flat_map(|bytes| bytes.pages.keys()).copied()
     }
 
     /// What others than `worker` hold back of a page.
@@ -246,20 +272,6 @@ impl HeldBack {
 
 fn offsets(range: &Range<Address>) -> Range<usize> {
     range.start.offset()..range.start.offset() + (range.end.0 - range.start.0) as usize
-}
-
-fn has_atomics(bytes: &Bytes) -> bool {
-    bytes.values().any(|held| !held.atomic.is_empty())
-}
-
-fn apply(all: &mut Bytes, changes: Vec<(Page, HeldBytes)>) {
-    for (page, bytes) in changes {
-        if bytes.set.is_empty() {
-            all.remove(&page)
-        } else {
-            all.insert(page, bytes)
-        };
-    }
 }
 
 #[cfg(test)]

@@ -239,7 +239,7 @@ impl Agent {
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
     fn may_send(&self, worker: WorkerId, request: &Request, cx: &Context) -> bool {
         let Some(client) = self.clients.get(worker) else { return false };
-        let holds = |lock| self.locks.held_by(worker).any(|held| held == lock);
+        let holds = |lock| self.locks.holds(worker, lock);
         match request {
             _ if !request.is_in_range() => false,
             Request::Cancel | Request::Adjourn => true,
