@@ -44,8 +44,8 @@ pub enum Order {
     GiveUp(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
-    /// Whether to leave room for checkpoints.
-    SetMemoryAside(bool),
+    /// What the warden asks of the machine's memory.
+    Claim(lockclock_protocol::restart::Claim),
     /// Pass this on to `main`, or to each rank.
     Signal(UserSignal),
     /// For the first node of a launcher that is apart: tell the other machines of this signal.

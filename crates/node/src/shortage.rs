@@ -1,9 +1,9 @@
-//! How much memory the machine lacks of what is to stay free. A control group's limit counts as the machine's size.
+//! Reads the machine's [`Ledger`]. A control group's limit counts as the machine's size.
 
 use crate::plan::Plan;
-use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::Time;
 use lockclock_protocol::job::{OnFailure, Shortage};
+use lockclock_protocol::restart::{Claim, Ledger};
 use lockclock_sys::descendants::children;
 use std::fs::read_to_string;
 use std::num::NonZeroU64;
@@ -18,16 +18,11 @@ const GAP: Duration = Duration::from_millis(20);
 /// often as that could be used up at this rate, in bytes a second, and at least this often.
 const FASTEST_FILL: f64 = 32e9;
 const LONGEST_GAP: Duration = Duration::from_millis(500);
-/// Unless the user has said, one part in this many of the memory is to stay free.
-const FREE_SHARE: u64 = 16;
-/// Under `restart`, so much is left for checkpoints. Whatever the warden has of that, half as much stays free for the next.
-/// A node's warden is its parent.
-const CHECKPOINTS_SHARE: u64 = 4;
-/// The job ends when less than one part in this many is free, but not while so many bytes are.
-const FATAL_SHARE: u64 = 32;
-const FATAL_BYTES: u64 = 512 << 20;
-/// A job that has named no mode gives its checkpoints up first, when less than one part in this many is free.
-const CROWDED_SHARE: u64 = 20;
+/// On a small machine that is nearly full, the gap is what its free memory would last at this rate, and at least this.
+const USUAL_FILL: f64 = 8e9;
+const LEAST_GAP: Duration = Duration::from_millis(4);
+/// First touches wait so long for a warden to make room. It may be waiting for one of them, or for the reader of the job's output.
+const LONGEST_HOLD: Duration = Duration::from_secs(30);
 /// With `continue` or `restart` it ends only if it may have at least one part in this many of what is used there.
 const BLAMED_SHARE: u64 = 2;
 const GROUPS: &str = "/sys/fs/cgroup";
@@ -37,10 +32,12 @@ pub struct Gauge {
     keep_free: Option<u64>,
     /// How many times the job keeps what its program has written, in its nodes and in its wardens.
     copies: u8,
-    pub(crate) checkpoint_copies: u8,
-    is_best_effort: bool,
+    checkpoint_copies: u8,
+    /// That of a node's warden, which is its parent.
+    claim: Claim,
     /// Whether the last look has found that checkpoints must make way.
     pub(crate) is_crowded: bool,
+    crowded_since: Option<Time>,
     /// Where a node's image is.
     image: PathBuf,
     outlives_workers: bool,
@@ -67,8 +64,9 @@ impl Gauge {
             keep_free: None,
             copies: 1,
             checkpoint_copies: 0,
-            is_best_effort: false,
+            claim: Claim::default(),
             is_crowded: false,
+            crowded_since: None,
             image: PathBuf::new(),
             outlives_workers: false,
             nodes_per_host: 1,
@@ -89,7 +87,7 @@ impl Gauge {
             keep_free,
             copies,
             checkpoint_copies,
-            is_best_effort,
+            claim: if checkpoint_copies > 0 { Claim::first(is_best_effort) } else { Claim::default() },
             image: image.into(),
             outlives_workers: plan.job.outlives_workers(),
             nodes_per_host: plan.job.nodes_per_host.into(),
@@ -103,21 +101,29 @@ impl Gauge {
         if now < self.due {
             return None;
         }
-        let (size, free) = self.room();
-        let margin = self.margin(size, free);
-        let lasts = Duration::from_secs_f64(free.saturating_sub(margin) as f64 / FASTEST_FILL);
-        self.due = now + lasts.clamp(GAP, LONGEST_GAP);
-        let fatal = (size / FATAL_SHARE).min(FATAL_BYTES).min(margin / 2);
-        self.is_crowded = self.is_best_effort
-            && self.checkpoint_copies > 0
-            && free < fatal.max((size / CROWDED_SHARE).min(margin / 2))
-            && !self.is_blameless(size - free);
-        if !self.is_crowded && free < fatal && free + free_swap() < fatal && !self.is_blameless(size - free) {
-            let capacity =
-                (size - size / CHECKPOINTS_SHARE) / u64::from(self.copies + self.checkpoint_copies);
+        let (ledger, claim) = (self.ledger(), self.claim);
+        let lasts = |bytes: u64, rate: f64| Duration::from_secs_f64(bytes as f64 / rate);
+        let least = lasts(ledger.free, USUAL_FILL).clamp(LEAST_GAP, GAP);
+        self.due = now
+            + lasts(ledger.free.saturating_sub(ledger.goal(claim)), FASTEST_FILL).clamp(least, LONGEST_GAP);
+        let is_blamed = || !self.is_blameless(ledger.size.saturating_sub(ledger.free));
+        let is_crowded = ledger.is_crowded(claim) && is_blamed();
+        let since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
+        let holds = since.is_some_and(|it| now < it + LONGEST_HOLD);
+        let is_fatal = !holds && ledger.is_exhausted(free_swap) && is_blamed();
+        (self.is_crowded, self.crowded_since) = (is_crowded, since);
+        if is_fatal {
+            let capacity = ledger.capacity() / u64::from(self.copies + self.checkpoint_copies);
             return Some(Shortage::Fatal { capacity: NonZeroU64::new(capacity)? });
         }
-        Some(Shortage::Pages(margin.saturating_sub(free) as usize / PAGE_SIZE))
+        Some(Shortage::Pages(
+            ledger.lack(Claim { can_yield: claim.can_yield && holds == is_crowded, ..claim }, holds),
+        ))
+    }
+
+    /// Goes by this from the next turn on.
+    pub(crate) fn set_claim(&mut self, claim: Claim) {
+        (self.claim, self.due) = (claim, Time(0));
     }
 
     /// Whether others have filled a machine that the job can do without. If the kernel then kills something, the job goes on.
@@ -136,19 +142,18 @@ impl Gauge {
 
     /// The bytes that can be had beyond what is to stay free.
     pub fn spare(&self) -> u64 {
-        let (size, free) = self.room();
-        free.saturating_sub(self.margin(size, free))
+        self.ledger().spare()
     }
 
-    /// The bytes that are to stay free.
-    fn margin(&self, size: u64, free: u64) -> u64 {
-        let set_aside = size / CHECKPOINTS_SHARE;
-        match self.keep_free {
-            Some(bytes) => bytes,
-            None if self.checkpoint_copies == 0 => size / FREE_SHARE + self.owed_to_frames().unwrap_or(0),
-            None if free > set_aside => set_aside,
-            None => set_aside - heap_of(parent_id()).unwrap_or(0).min(set_aside / 2),
+    fn ledger(&self) -> Ledger {
+        let ((size, free), owed) = (self.room(), self.owed_to_frames().unwrap_or(0));
+        let ledger = Ledger { size, free, keep_free: self.keep_free, owed, wardens: 0 };
+        if self.checkpoint_copies == 0 || !ledger.is_tight() {
+            return ledger;
         }
+        // Machines that are only posed have one memory, and their wardens much the same.
+        let count = self.expendable.map_or(1, |nodes| nodes / self.nodes_per_host);
+        Ledger { wardens: count * heap_of(parent_id()).unwrap_or(0), ..ledger }
     }
 
     /// Where a job outlives its workers, a publication makes a frame on the heap for each page that was written, and some

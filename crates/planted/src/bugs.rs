@@ -456,6 +456,24 @@ pub enum Bug {
     OutputFlowsUnbarred,
     /// After it has dropped its checkpoint, the next lacks the pages that have not changed.
     DroppedPagesForgotten,
+    /// Nodes spill in order to leave room for checkpoints, though the other machines may be as full.
+    SpillsForCheckpoints,
+    /// Workers go on filling a crowded machine while its warden makes room.
+    FirstTouchesNotHeld,
+    /// A crowded machine is heard only between attempts at a checkpoint.
+    CrowdingAwaitsAttempt,
+    /// A member makes its shares without the parcels that it has thrown away.
+    CancelledParcelsUnmissed,
+    /// The pages that a hastened draft has left unread are not read at the cut.
+    UnreadDraftForgotten,
+    /// A job that has had SIGTERM sends its checkpoint for as long as that takes.
+    LastCheckpointHasNoDeadline,
+    /// A crowded holder gives up a share of which the runner has no copy.
+    LastCopyShed,
+    /// A holder is sent only the difference from a share that it has given up.
+    ShedCopyTakenForBase,
+    /// A machine that has no room to load its part stops the job, though it has second copies to give up.
+    CopiesKeptSoonerThanGoOn,
     /// It gives a silent machine up after the short timeout, though it cannot go back.
     BarredJobIsImpatient,
     /// A machine that is much smaller than the others ends the job when its memory runs out.

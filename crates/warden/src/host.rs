@@ -537,8 +537,8 @@ impl Host for Machine {
         lockclock_launch::heap::trim();
     }
 
-    fn set_memory_aside(&self, is_so: bool) {
-        self.nodes().set_memory_aside(is_so);
+    fn claim(&self, claim: restart::Claim) {
+        self.nodes().claim(claim);
     }
 
     fn check_workers(&self, heritage: &Heritage, shares: &[Arc<Share>]) -> Result<(), Failure> {

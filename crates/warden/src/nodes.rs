@@ -151,8 +151,8 @@ impl Running {
         })
     }
 
-    pub fn set_memory_aside(&self, is_so: bool) {
-        let order = Order::SetMemoryAside(is_so);
+    pub fn claim(&self, claim: lockclock_protocol::restart::Claim) {
+        let order = Order::Claim(claim);
         self.slots().for_each(|slot| Borrowed::with(&self.local, |local| local.insist(slot, &order)));
     }
 
@@ -351,9 +351,7 @@ impl Sink for Tap {
                 // If the incarnation is over, the next finds that again.
                 return drop(self.term.with(|state| state.logic.leave_at_once(cause)));
             }
-            News::Notice(Notice::Crowded) => {
-                return drop(self.term.send(self.term.initiator(), Note::Crowded));
-            }
+            News::Notice(Notice::Crowded) => return drop(self.term.change(|state| state.handle_crowding())),
             // Their machines may be cut off from this one alone, which no monitor can see.
             News::Notice(Notice::Snapshot(ref own)) if own.slot == slot => {
                 for member in own.status.out_of_reach.iter().map(|&it| member_with(&self.term, it)) {

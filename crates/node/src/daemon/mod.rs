@@ -585,9 +585,7 @@ impl<'a> Daemon<'a> {
                 Order::Stop(ending) => self.stop(ending),
                 Order::Shun(slot) => _ = self.shunned.insert(slot),
                 Order::GiveUp(ending) => self.stop_as(None, ending),
-                Order::SetMemoryAside(is_so) => {
-                    self.gauge.checkpoint_copies = if is_so { self.plan.checkpoint_copies } else { 0 }
-                }
+                Order::Claim(claim) => self.gauge.set_claim(claim),
                 Order::Chore(chore) => self.chore = Some(chore),
                 Order::Signal(signal) => self.workers.forward(signal),
                 Order::Announce(claim) => self.sendings.handle_own(self.slot, claim, now()),

@@ -1,7 +1,7 @@
 //! Which machines are to run and to hold each share of a checkpoint, within the memory that they have.
 //!
-//! Running a share takes its size, and so does holding a copy. Running comes first: a machine that has no room for both
-//! gives up copies, and is sent no more. One that has no room to run a share leaves that to another, even if it has saved it.
+//! Running a share takes its size, and so does holding a copy. Running comes first, with room for the nodes and workers
+//! themselves: a machine that has no room for both gives up copies, and is sent no more. One that has no room to run a share leaves that to another, even if it has saved it.
 //! So one crowded machine stops no job that the others have room for.
 //!
 //! Why it is safe. A copy is given up only if another machine holds that share. Fewer copies can make a later loss stop
@@ -17,6 +17,10 @@ const MAX_SHARES: usize = 16;
 /// Every member is told who has each share. So in a large job each has fewer, but never fewer than this.
 const MIN_SHARES: usize = 4;
 const SHARES_IN_ALL: usize = 4096;
+/// A machine's room is measured while no node or worker runs. One part in this many of what it has for the job is left for those.
+const RUNNING_SHARE: u64 = 15;
+/// A lost machine's threads and pages are spread apart, and until they have met again a page may be in so many more places.
+const COPIES_IN_TRANSIT: u64 = 2;
 
 /// Who is to have one share, as an incarnation begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,7 +57,8 @@ impl Room {
         let held: u64 = has.shares.iter().filter(|(id, _)| id.0 == checkpoint).map(|(_, it)| it.bytes).sum();
         // A machine with nothing to spare may lack any amount, so what it gives up makes no room.
         let left = if spare == 0 { -i128::from(u64::MAX) } else { spare.into() };
-        Self { spare, incoming: 0, unused: left + i128::from(held), left }
+        let running = i128::from(spare.saturating_add(held) / RUNNING_SHARE);
+        Self { spare, incoming: 0, unused: left + i128::from(held), left: left - running }
     }
 
     /// A share is loaded beside its copy, so that must fit into what is free even if the copy then goes.
@@ -206,7 +211,11 @@ fn choose_runners(
             if let Some(place) = *chosen {
                 workers[place] += size.workers;
                 shares[place] += 1;
-                rooms.get_mut(&peers[place]).expect("each has one").run(size.bytes, is_held(place));
+                let room = rooms.get_mut(&peers[place]).expect("each has one");
+                room.run(size.bytes, is_held(place));
+                if homes[index] != Some(place) && homes.contains(&Some(place)) {
+                    room.left -= i128::from(size.bytes * COPIES_IN_TRANSIT);
+                }
             }
         }
     }

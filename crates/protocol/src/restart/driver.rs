@@ -3,7 +3,7 @@
 //! A real warden gives each of the two a thread, and blocks in every `async` function here. The simulator polls them.
 #![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
 
-use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, Note, Peer};
+use super::{Census, CheckpointId, Chore, Claim, Cost, Findings, Heritage, Incarnation, Note, Peer};
 use super::{Intent, LocalCheckpoint, Reach, Record, Report, Share, ShareId, Shares, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
@@ -295,8 +295,8 @@ pub trait Host {
     /// Gives the machine back the memory that the warden has freed, and will not soon need again.
     fn return_memory(&self);
 
-    /// Tells the nodes whether to leave room for checkpoints, as they do at first.
-    fn set_memory_aside(&self, _is_so: bool) {}
+    /// Tells the nodes what the warden asks of the memory from now on. They begin with [`Claim::first`].
+    fn claim(&self, _claim: Claim) {}
 
     /// Fails if the workers in these shares could not be brought back here, though the files were put back. None has been yet.
     fn check_workers(&self, _heritage: &Heritage, _shares: &[Arc<Share>]) -> Result<(), Failure> {

@@ -11,11 +11,14 @@
 
 mod best_effort;
 mod exposure;
+mod haste;
 mod output;
 mod regroup;
+mod room;
 mod salvage;
 
 use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent, pages_of};
+use super::interruption::{IS_TOO_SLOW, is_cancellation};
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -77,6 +80,10 @@ struct Initiator<'a, D> {
     pause_patience: Duration,
     /// Whether output waits in the manifest for a new head.
     awaits_reader: bool,
+    /// As in the last [`Order::AllowSpills`].
+    allows_spills: bool,
+    /// The checkpoint of which the user has been told that it has fewer copies.
+    short_of_copies: Option<CheckpointId>,
 }
 
 /// Conducts one incarnation, until it or the job is over.
@@ -92,6 +99,8 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         stragglers,
         pause_patience: PAUSE_PATIENCE,
         awaits_reader: false,
+        allows_spills: false,
+        short_of_copies: None,
     };
     initiator.begin().await?;
     initiator.run().await
@@ -120,14 +129,18 @@ fn is_imposed(ending: &Ending) -> bool {
 impl<D: Driver> Initiator<'_, D> {
     /// Gives every member an order, and gives their reports in order.
     async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
-        let start = self.term.now();
-        self.term.broadcast(Note::Order(order.clone()))?;
+        let (name, start) = (<&str>::from(&order), self.term.now());
+        self.term.broadcast(Note::Order(order))?;
+        self.take_reports(name, start).await
+    }
+
+    async fn take_reports(&self, order: &str, start: Duration) -> Result<Outcome<Vec<Report>>, Over> {
         let count = self.term.incarnation().members.len();
         let all = |state: &mut State| {
             (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))
         };
         let reports = self.term.until(all).await?.into_values();
-        debug!(order = <&str>::from(&order), took = ?(self.term.now() - start), "every member has reported");
+        debug!(order, took = ?(self.term.now() - start), "every member has reported");
         Ok(reports.map(|mut report| report.obstacle.take().map_or(Ok(report), Err)).collect())
     }
 
@@ -229,7 +242,13 @@ impl<D: Driver> Initiator<'_, D> {
             if matches!(order, Order::Go) && self.is_in_section()? {
                 self.tell_of_restart(&cause);
             }
-            let Err(what) = self.ask(order).await? else { continue };
+            let what = match self.ask(order).await? {
+                Ok(reports) => {
+                    self.note_launch(&reports).await?;
+                    continue;
+                }
+                Err(what) => what,
+            };
             if what == HAS_ENDED {
                 // A worker may have been killed, and only its own member knows. That one does not answer, but votes.
                 let _ = self.ask(Order::Finish).await?;
@@ -298,7 +317,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.term.say(if is_lossless { Remark::Regrouped(cost) } else { Remark::Restart(cause, cost) })
     }
 
-    fn announce(&self, cause: &str) -> Result<(), Over> {
+    fn announce(&mut self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
         match &manifest.ending {
             Some(ending) if manifest.id.founder != term.incarnation().founder.boot => {
@@ -309,6 +328,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
         if term.incarnation().lacks_copies(rules.job.copies.into()) {
             term.say(Remark::FewerCopies);
+            self.short_of_copies = Some(manifest.id);
         }
         Ok(())
     }
@@ -378,7 +398,8 @@ impl<D: Driver> Initiator<'_, D> {
         for &member in &term.incarnation().members[1..] {
             term.send(member, Note::Adjourn(Termination::Command))?;
         }
-        while let Err(what) = self.attempt(true).await? {
+        while term.change(|state| self.time_left(state) != Some(Duration::ZERO))? {
+            let Err(what) = self.attempt(true).await? else { return self.adjourn(true).await };
             if let Some(ending) = term.watch(ADJOURNING_GAP, |state| state.run.ending.clone()).await? {
                 return self.finish(ending).await;
             }
@@ -387,12 +408,15 @@ impl<D: Driver> Initiator<'_, D> {
                 return self.adjourn(false).await;
             }
         }
-        self.adjourn(true).await
+        self.warn(IS_TOO_SLOW.into());
+        self.adjourn(false).await
     }
 
     /// What the first checkpoint would cost now.
-    async fn guess_cost(&self) -> Result<Duration, Over> {
-        let bytes = heaviest_load(&self.ask(Order::Weigh).await?.unwrap_or_default()) * PAGE_SIZE;
+    async fn guess_cost(&mut self) -> Result<Duration, Over> {
+        let reports = self.ask(Order::Weigh).await?.unwrap_or_default();
+        self.compare_rooms(&reports).await?;
+        let bytes = heaviest_load(&reports) * PAGE_SIZE;
         Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
     }
 
@@ -599,7 +623,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Tries to take a checkpoint. The user is warned of what is in its way, unless it `is_last` and will be tried again.
     async fn attempt(&mut self, is_last: bool) -> Result<Outcome<()>, Over> {
-        match self.take_checkpoint(is_last, !is_last).await {
+        match self.take_checkpoint(is_last, !is_last || !self.news()?.1).await {
             Ok(()) => self.note_attempt(None).map(Ok),
             Err(Failure::Over) => Err(Over),
             Err(Failure::Obstacle(what)) => {
@@ -608,7 +632,7 @@ impl<D: Driver> Initiator<'_, D> {
                 }
                 let _ = self.ask(Order::Abandon).await?;
                 self.note_attempt(Some(&what))?;
-                if !is_last && self.news()?.0.is_none() && what != HAS_ENDED {
+                if !is_last && self.news()? == (None, false) && what != HAS_ENDED {
                     self.warn(what.clone());
                 }
                 Ok(Err(what))
@@ -621,12 +645,12 @@ impl<D: Driver> Initiator<'_, D> {
     async fn take_checkpoint(&mut self, is_last: bool, may_draft: bool) -> Result<(), Failure> {
         let start = self.term.now();
         let mut drafting = Duration::ZERO;
-        let cut = self.cut(may_draft, &mut drafting).await;
+        let cut = self.cut(is_last, may_draft, &mut drafting).await;
         if !is_last {
             let _ = self.ask(Order::Go).await?;
         }
         let ((manifest, output), pause) = (cut?, self.term.now() - start - drafting);
-        let manifest = self.store(manifest, pause).await?;
+        let manifest = self.store(manifest, pause, is_last).await?;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
         self.commit(manifest, output).await?;
         info!(count, ?pause, ?drafting, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
@@ -634,8 +658,15 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
-    async fn store(&self, manifest: Manifest, pause: Duration) -> Result<Manifest, Failure> {
-        let reports = self.ask(Order::Compose).await?.map_err(|what| self.term.stop(what))?;
+    async fn store(&self, manifest: Manifest, pause: Duration, is_last: bool) -> Result<Manifest, Failure> {
+        let judge = |what: String| match what == HAS_ENDED
+            || what.ends_with(HAS_SEEN_SIGTERM)
+            || is_cancellation(&what)
+        {
+            true => Failure::Obstacle(what),
+            false => self.term.stop(what).into(),
+        };
+        let reports = self.ask(Order::Compose).await?.map_err(judge)?;
         let deliveries = || reports.iter().flat_map(|it| &it.bytes_for);
         let bytes_for = |member| deliveries().filter(|it| it.0 == member).map(|it| it.1).sum::<u64>();
         let members = &self.term.incarnation().members;
@@ -647,13 +678,8 @@ impl<D: Driver> Initiator<'_, D> {
         let cost =
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
-        match self.ask(Order::Store).await? {
-            Ok(_) => Ok(Manifest { cost, workers, ..manifest }),
-            Err(what) if what == HAS_ENDED || what.ends_with(HAS_SEEN_SIGTERM) => {
-                Err(Failure::Obstacle(what))
-            }
-            Err(what) => Err(self.term.stop(what).into()),
-        }
+        self.ask_in_time(Order::Store, is_last).await?.map_err(judge)?;
+        Ok(Manifest { cost, workers, ..manifest })
     }
 
     /// Stops the workers, and has all that they wrote published. Gives the start of a manifest, and the members' reports.
@@ -674,17 +700,28 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
     /// If it `may_draft`, the workers may run for some time in between, which is told in `drafting`.
-    async fn cut(&mut self, may_draft: bool, drafting: &mut Duration) -> Result<(Manifest, usize), Failure> {
+    async fn cut(
+        &mut self,
+        is_last: bool,
+        may_draft: bool,
+        drafting: &mut Duration,
+    ) -> Result<(Manifest, usize), Failure> {
         let job = self.term.rules().job;
         let (mut manifest, mut reports) = self.prepare().await?;
+        self.compare_rooms(&reports).await?;
         let mut dealt = deal_pages(&reports, 0, job.copies);
         if may_draft && let Some(draft) = draft_of(&dealt, &reports, job.limits.drafted_pages) {
             let _ = self.ask(Order::Go).await?;
             let (start, drafted) = (self.term.now(), pages_of(&draft).len());
-            self.ask(Order::Draft(draft)).await?.map_err(Failure::Obstacle)?;
+            let drafts = self.ask_in_time(Order::Draft(draft), is_last).await?.map_err(Failure::Obstacle)?;
             *drafting = self.term.now() - start;
             (manifest, reports) = self.prepare().await?;
-            dealt = deal_pages(&reports, drafted, job.copies);
+            let unread: usize = drafts.iter().map(|it| it.unread.len()).sum();
+            for (report, draft) in reports.iter_mut().zip(drafts) {
+                planted::bug!(UnreadDraftForgotten => continue);
+                report.written.add(draft.unread.blocks());
+            }
+            dealt = deal_pages(&reports, drafted - unread, job.copies);
         }
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
@@ -695,7 +732,8 @@ impl<D: Driver> Initiator<'_, D> {
         premises.sources.retain(|place, _| !files.contains_key(place));
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { savers, input_read, files, premises, ..manifest };
-        self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
+        self.ask_in_time(Order::Save(dealt), is_last).await?.map_err(Failure::Obstacle)?;
+        Ok((manifest, output))
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
@@ -703,6 +741,8 @@ impl<D: Driver> Initiator<'_, D> {
         while self.term.now() - start < self.pause_patience {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
+            // Nor can one whose first touch is held.
+            self.make_room().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
             let later = reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join);
             if later.may_lack_arrival() {

@@ -6,12 +6,15 @@
 //! A draft's pages are read while the workers run, and may be torn. But every page that can have changed since the cut before the
 //! draft is reported as written at the cut after it, just as between two checkpoints, and is then read again.
 
+mod room;
+
 use super::cut::pages_of;
+use super::interruption::would_be_late;
 use super::shares::FIRST_PARCEL;
 use super::{
     Attempt, CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over,
 };
-use super::{HAS_ENDED, LocalCheckpoint, Peer, Piece, Report, Share, ShareId, State, Which};
+use super::{Cancellation, HAS_ENDED, LocalCheckpoint, Peer, Piece, Report, Share, ShareId, State, Which};
 use crate::NodeId;
 use crate::call::Access;
 use crate::registry::Roster;
@@ -39,15 +42,16 @@ struct Member<'a, D, H> {
     /// What has been read for the next, and the pages that were dealt to any machine for that.
     read: Vec<Share>,
     dealt: PageMap,
-    has_dropped_shares: bool,
+    concessions: room::Concessions,
 }
 
 /// Obeys the initiator until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
-    let (last, next, attempt, written, drafted, read, dealt, has_dropped_shares) = Default::default();
+    let (last, next, attempt, written, drafted, read, dealt) = Default::default();
+    let concessions = room::Concessions::new(term.rules().is_best_effort);
     let mut member =
-        Member { term, host, layout, last, next, attempt, written, drafted, read, dealt, has_dropped_shares };
+        Member { term, host, layout, last, next, attempt, written, drafted, read, dealt, concessions };
     while member.obey().await.is_ok() {}
 }
 
@@ -70,7 +74,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                         small.contains(&me) && state.objection_to_leaving(me, has_head).is_none()
                 })?)
             }
-            Order::Launch => self.launch().await,
+            Order::Launch => self.launch(&mut report).await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
             Order::Weigh => self.locate(&mut report).await,
@@ -80,18 +84,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
-            Order::Draft(deals) => self.draft(&deals).await,
+            Order::Draft(deals) => self.draft(&deals, &mut report).await,
             Order::Save(deals) => self.save(&deals).await,
             Order::Compose => self.compose(&mut report),
-            Order::Abandon => {
-                (self.read, self.next, self.dealt) = Default::default();
-                let drafted = std::mem::take(&mut self.drafted);
-                planted::bug!(AbandonedDraftForgetsWrites => let drafted = PageMap::default());
-                self.written.add(drafted.blocks());
-                self.term.change(|state| drop(state.shares.take_parcels(self.attempt)))?;
-                self.host.return_memory();
-                Ok(())
-            }
+            Order::Abandon => Ok(self.free_attempt().and_then(|()| self.end_attempt())?),
             Order::Store => self.store().await,
             Order::Finish => {
                 self.host.await_end().await?;
@@ -102,11 +98,19 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Tidy => Ok(self.host.remove_void_stashes()?),
             Order::Bar(interval, what) => Ok(self.term.change(|state| state.bar(interval, what))?),
             Order::DropShares => self.drop_shares(),
+            Order::Shed(members) => Ok(self.shed(&members, &mut report)?),
+            Order::AllowSpills(is_so) => Ok(self.allow_spills(is_so)?),
             Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),
         };
         match outcome {
             Err(Failure::Over) => return Err(Over),
-            Err(Failure::Obstacle(what)) => report.obstacle = Some(what),
+            Err(Failure::Obstacle(what)) => {
+                // The order to abandon the attempt may wait for seconds, behind the pieces that are on their way.
+                if self.term.change(|state| state.run.interruptions.is_doomed())? {
+                    self.free_attempt()?;
+                }
+                report.obstacle = Some(what)
+            }
             Ok(()) => {}
         }
         self.term.send(self.term.me(), Note::Report(vec![(self.term.place(), report)]))
@@ -193,7 +197,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.host.check_workers(&heritage, &own)
     }
 
-    async fn launch(&mut self) -> Result<(), Failure> {
+    async fn launch(&mut self, report: &mut Report) -> Result<(), Failure> {
         self.term.change(|state| (state.unmade, state.has_parted) = Default::default())?;
         let passing = self.take_own_shares()?;
         let (roster, input_read) =
@@ -206,16 +210,16 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.host.do_chore(Which::All, Chore::Reinstate(roster)).await?;
         // Each of these makes room for the next. No copy of its pages stays here, so the next checkpoint must read them all.
         for share in passing {
-            let pages = self.load(&share).await?;
+            let pages = self.load(&share, report).await?;
             drop(share);
             self.host.return_memory();
             planted::bug!(GivenUpPagesForgotten => continue);
             self.written.add(pages.blocks());
         }
         for share in &lasting {
-            self.load(share).await?;
+            self.load(share, report).await?;
         }
-        self.host.afford(private_bytes).map_err(Failure::Obstacle)
+        self.make_room_for(private_bytes, report)
     }
 
     /// Gives up the copies that it is not to hold, and gives those among them that it runs. The rest of what it runs
@@ -253,9 +257,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     /// Writes a share's shared pages, as a worker would, and says which they are.
-    async fn load(&mut self, share: &Share) -> Result<PageMap, Failure> {
+    async fn load(&mut self, share: &Share, report: &mut Report) -> Result<PageMap, Failure> {
         let pages: PageMap = share.of(None).map(|(page, _)| page).collect();
-        self.host.afford((pages.pages().count() * PAGE_SIZE) as u64).map_err(Failure::Obstacle)?;
+        self.make_room_for((pages.pages().count() * PAGE_SIZE) as u64, report)?;
         self.host.do_chore(Which::First, Chore::Hold(pages.clone(), Access::Write)).await?;
         self.host.write_pages(share)?;
         self.publish(Which::First).await?;
@@ -272,6 +276,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             planted::bug!(CheckpointKeepsDeadBytes => continue);
             self.written.add(found.discarded.blocks());
         }
+        (report.size, report.room) = (self.host.size(), self.host.room());
         Ok(())
     }
 
@@ -288,25 +293,25 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn prepare(&mut self, id: CheckpointId, report: &mut Report) -> Result<(), Failure> {
-        if !self.dealt.is_empty() {
-            self.collect_parcels()?;
-        }
+        let draft = if self.dealt.is_empty() { Ok(()) } else { self.collect_parcels() };
         self.attempt = id;
+        self.term.change(|state| state.run.interruptions.attempt = Some(id))?;
+        self.renew_claim()?;
         planted::bug!(PutOffForgetsWrites => self.written = PageMap::default());
         self.host.prepare(id, &mut self.written, report).await?;
         self.host.flush_output().await?;
         self.publish(Which::All).await?;
         self.locate(report).await?;
-        (report.written, report.room) = (self.written.clone(), self.host.room());
-        Ok(())
+        report.written = self.written.clone();
+        draft
     }
 
     /// Reads pages that will probably stay as they are.
-    async fn draft(&mut self, deals: &[Deal]) -> Result<(), Failure> {
+    async fn draft(&mut self, deals: &[Deal], report: &mut Report) -> Result<(), Failure> {
         self.dealt = pages_of(deals);
         self.drafted.add(self.written.blocks().map(|(block, pages)| (block, pages & self.dealt.of(block))));
         self.written.remove(self.drafted.blocks());
-        self.read_deal(deals).await
+        self.read_deal(deals, Some(&mut report.unread)).await
     }
 
     /// Reads what may have changed.
@@ -318,11 +323,12 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         self.dealt.add(changed.blocks());
         self.read.extend(self.host.read_workers(&self.last)?);
-        self.read_deal(deals).await
+        self.read_deal(deals, None).await
     }
 
-    /// Reads the pages that are dealt to this member, and passes on those that others are to save.
-    async fn read_deal(&mut self, deals: &[Deal]) -> Result<(), Failure> {
+    /// Reads the pages that are dealt to this member, and passes on those that others are to save. In a draft that is hastened, it
+    /// leaves the rest `unread`.
+    async fn read_deal(&mut self, deals: &[Deal], mut unread: Option<&mut PageMap>) -> Result<(), Failure> {
         let (term, place) = (self.term, self.term.place());
         let mut batches = Vec::new();
         for (&saver, pages) in &deals[place] {
@@ -333,6 +339,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         batches.sort_by_key(|&(turn, ..)| turn);
         let mut parcel = (place + 1) * FIRST_PARCEL;
         for (_, saver, blocks) in batches {
+            let haste = self.unless_ended(|state| Some(state.run.interruptions.haste(self.attempt))).await?;
+            if let Some(unread) = unread.as_mut().filter(|_| haste.is_some()) {
+                unread.add(blocks);
+                continue;
+            }
             for part in self.read_pages(blocks).await? {
                 if saver == place {
                     self.read.push(part);
@@ -356,9 +367,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     /// Takes what the others have read for this member. All of them have reported since.
-    fn collect_parcels(&mut self) -> Result<(), Over> {
+    fn collect_parcels(&mut self) -> Result<(), Failure> {
         self.read.extend(self.term.change(|state| state.shares.take_parcels(self.attempt))?);
-        Ok(())
+        planted::bug!(CancelledParcelsUnmissed => return Ok(()));
+        self.term.change(|state| state.run.interruptions.check(self.attempt))?
     }
 
     fn compose(&mut self, report: &mut Report) -> Result<(), Failure> {
@@ -378,6 +390,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.next.shares().iter().zip(self.last.shares()).flat_map(move |((index, next), (_, last))| {
             self.layout[*index][1..].iter().map(move |holder| {
                 let is_based = !last.pages.is_empty()
+                    && self.has_kept(*holder, *index)
                     && (base != incarnation.checkpoint
                         || incarnation.shares[*index].holders.contains(holder));
                 (*holder, next.pieces((self.attempt, *index), is_based.then_some((base, last))))
@@ -387,10 +400,22 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     /// Sends pieces to each of these members in turn, so that all their connections are busy.
     async fn send(&self, mut turns: VecDeque<(Peer, impl Iterator<Item = Piece>)>) -> Result<(), Failure> {
+        let (all, start) = (turns.iter().map(|it| it.1.size_hint().0).sum::<usize>(), self.term.now());
+        let (mut sent, mut deadline) = (0_usize, None);
         while let Some((to, mut pieces)) = turns.pop_front() {
             let Some(piece) = pieces.next() else { continue };
             self.unless_ended(|state| (state.run.pieces_on_their_way < WINDOW_PIECES).then_some(())).await?;
+            let now = self.term.now();
             self.term.change(|state| {
+                let haste = state.run.interruptions.haste(self.attempt).flatten();
+                deadline = deadline.or(haste.map(|left| now + left));
+                let taken = sent.saturating_sub(state.run.pieces_on_their_way);
+                if deadline
+                    .is_some_and(|it| would_be_late(taken, now - start, all - taken, it.saturating_sub(now)))
+                {
+                    return state.cancel(self.attempt, Cancellation::Time);
+                }
+                sent += 1;
                 state.run.pieces_on_their_way += 1;
                 state.post(to, Note::Piece(piece));
             })?;
@@ -399,12 +424,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(())
     }
 
-    /// Waits until `look` finds something. A program that has ended has no use for a checkpoint, and does not wait for it.
+    /// Waits until `look` finds something, unless the attempt is cancelled. A program that has ended has no use for a checkpoint either.
     async fn unless_ended<T>(&self, look: impl Fn(&State) -> Option<T>) -> Result<T, Failure> {
-        let found = self
-            .term
-            .until(|state| if state.run.ending.is_some() { Some(None) } else { look(state).map(Some) });
-        found.await?.ok_or_else(|| Failure::Obstacle(HAS_ENDED.into()))
+        let found = self.term.until(|state| match state.run.interruptions.check(self.attempt) {
+            _ if state.run.ending.is_some() => Some(Err(Failure::Obstacle(HAS_ENDED.into()))),
+            Err(failure) => Some(Err(failure)),
+            Ok(()) => look(state).map(Ok),
+        });
+        found.await?
     }
 
     async fn store(&mut self) -> Result<(), Failure> {
@@ -428,28 +455,35 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(self.term.change(|state| _ = state.kept.insert(id))?)
     }
 
-    /// The next checkpoint must read and send all that those had.
-    fn drop_shares(&mut self) -> Result<(), Failure> {
-        for (_, share) in self.last.shares() {
-            planted::bug!(DroppedPagesForgotten => continue);
-            self.written.add(PageMap::from_iter(share.of(None).map(|(page, _)| page)).blocks());
-        }
-        let empty = self.last.shares().iter().map(|(index, _)| (*index, Arc::default())).collect();
-        self.last = LocalCheckpoint::new(self.last.checkpoint(), empty);
-        self.term.change(|state| state.shares = super::Shares::default())?;
+    /// Frees all of the attempt, and whatever is still to come of it.
+    fn free_attempt(&mut self) -> Result<(), Over> {
+        (self.read, self.next, self.dealt) = Default::default();
+        let drafted = std::mem::take(&mut self.drafted);
+        planted::bug!(AbandonedDraftForgetsWrites => let drafted = PageMap::default());
+        self.written.add(drafted.blocks());
+        let last = self.last.checkpoint();
+        self.term.change(|state| {
+            if let Some(id) = state.run.interruptions.attempt {
+                state.run.interruptions.cancel(id, Cancellation::Memory);
+            }
+            state.kept.retain(|id| id.0 == last);
+            state.shares.keep_only(last);
+        })?;
         self.host.return_memory();
-        self.has_dropped_shares = true;
-        self.host.set_memory_aside(false);
         Ok(())
     }
 
+    fn end_attempt(&mut self) -> Result<(), Over> {
+        self.term.change(|state| state.run.interruptions.attempt = None)?;
+        self.renew_claim()
+    }
+
     fn commit(&mut self) -> Result<(), Failure> {
-        if std::mem::take(&mut self.has_dropped_shares) {
-            self.host.set_memory_aside(true);
-        }
         let kept = self.term.commit()?;
         self.last = std::mem::take(&mut self.next);
         (self.written, self.drafted) = Default::default();
+        self.concessions.note_commit();
+        self.end_attempt()?;
         kept.map_err(Failure::Obstacle)
     }
 }

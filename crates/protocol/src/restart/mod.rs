@@ -8,6 +8,7 @@
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
+//! An attempt stays within each machine's `budget`, and is open to `interruption`.
 //! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
 //! `input`, and output that has not been shown.
 //!
@@ -17,6 +18,7 @@
 mod agreement;
 mod audience;
 mod beat;
+mod budget;
 mod bursts;
 mod chores;
 mod custody;
@@ -26,6 +28,7 @@ mod earlier;
 mod election;
 mod initiator;
 mod input;
+mod interruption;
 mod lapses;
 mod local_checkpoint;
 mod member;
@@ -54,6 +57,7 @@ mod witness;
 
 pub use agreement::Agreement;
 pub use beat::Beat;
+pub use budget::{Claim, Ledger};
 pub use bursts::{Burst, BurstEnd, Stamp, TallyFile};
 pub use chores::{Chore, Chores, Findings};
 pub use custody::Keeping;
@@ -66,6 +70,7 @@ pub use driver::{
 };
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
+pub use interruption::Cancellation;
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};

@@ -48,6 +48,10 @@ pub enum Note {
     Starved,
     /// For the initiator: the program needs the memory that checkpoints have on the sender's machine.
     Crowded,
+    /// That attempt at a checkpoint is given up.
+    Cancel(CheckpointId, super::Cancellation),
+    /// From the initiator: that attempt is to draft no more. If it has only so much time, whoever would be late cancels it.
+    Hasten(CheckpointId, Option<Duration>),
     /// The sender cannot write to `--data`.
     Unwritable,
     /// From the initiator: the name of the file that takes the job's output.
@@ -144,6 +148,10 @@ pub enum Order {
     Bar(CheckpointId, String),
     /// All have, so free the last checkpoint's memory, and set none aside until the next is whole.
     DropShares,
+    /// These members are to give up every copy of a share that another keeps.
+    Shed(Vec<Peer>),
+    /// Tell your nodes whether they may spill in order to leave room for checkpoints.
+    AllowSpills(bool),
     /// Remember that SIGTERM is what ends this incarnation, since some machines are about to leave.
     Part,
 }
@@ -165,7 +173,11 @@ pub struct Report {
     pub census: Census,
     /// What they may have written since the last checkpoint.
     pub written: PageMap,
-    /// What they can write without asking their nodes.
+    /// The pages that were dealt to it for a draft, and that it has left unread.
+    pub unread: PageMap,
+    /// Whether it has given up copies of the last checkpoint's shares.
+    pub has_shed: bool,
+    /// What its workers can write without asking their nodes.
     pub open: PageMap,
     /// Of the pages whose homes are there.
     pub masters: Masters,

@@ -51,6 +51,12 @@ pub struct Piece {
     rest: Option<(Vec<Key>, BTreeMap<WorkerId, ByteBuf>)>,
 }
 
+impl Piece {
+    pub(super) fn checkpoint(&self) -> CheckpointId {
+        self.id.0
+    }
+}
+
 /// A page's bytes, which are copied only as they are sent. So pieces that wait for the network take no room.
 #[derive(Clone, PartialEq)]
 #[expect(
@@ -174,8 +180,8 @@ impl Shares {
         self.whole.insert(id, share);
     }
 
-    pub(super) fn remove(&mut self, id: ShareId) {
-        self.whole.remove(&id);
+    pub(super) fn remove(&mut self, id: ShareId) -> Option<Arc<Share>> {
+        self.whole.remove(&id)
     }
 
     /// Gives those of one attempt, and drops any of an earlier.

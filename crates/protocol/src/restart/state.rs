@@ -87,9 +87,13 @@ pub struct Run {
     /// The latest for which that is in the log, and the latest for which an [`Order::Bar`] has put it there.
     barred_in: Option<CheckpointId>,
     pub(super) barred_by_order: Option<CheckpointId>,
-    /// At the initiator: `main` has begun to wait for standard input, and a [`Note::Crowded`] has come.
+    /// At the initiator: `main` has begun to wait for standard input.
     pub awaits_input: bool,
-    pub(super) is_crowded: bool,
+    /// At the initiator: the members whose [`Note::Crowded`] has yet to be answered.
+    pub(super) crowded: BTreeSet<Peer>,
+    pub(super) interruptions: super::interruption::Interruptions,
+    /// When it first [was adjourning](Self::is_adjourning).
+    pub(super) adjourning_since: Option<Duration>,
     /// At the initiator: output that no checkpoint has is waiting for its reader.
     pub(super) is_flowing: bool,
     /// How many holders have answered this member's last [`Note::Undo`].
@@ -235,6 +239,9 @@ impl State {
     pub fn follow(&mut self, now: Duration) -> bool {
         let new = self.agreement.shared_current().filter(|current| Some(current.number) != self.number());
         let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
+        if self.run.is_adjourning() {
+            self.run.adjourning_since.get_or_insert(now);
+        }
         if self.may_go() {
             self.agreement.give_up(Ending { status: 0, reason: Some(HAS_LEFT.into()) });
         }
@@ -461,7 +468,9 @@ impl State {
                 self.run.calls.leavers.extend(incarnation.place_of(member).map(|_| member))
             }
             Note::Starved => self.run.has_complaint = true,
-            Note::Crowded => self.run.is_crowded = true,
+            Note::Crowded => _ = self.run.crowded.insert(from),
+            Note::Cancel(id, why) => self.run.interruptions.cancel(id, why),
+            Note::Hasten(id, left) => self.run.interruptions.hastened = Some((id, left)),
             Note::Unwritable => _ = self.run.unwritable.insert(from),
             Note::OutputFile(name) => self.run.output_file = Some(name),
             Note::Gather(how) => {
@@ -474,7 +483,9 @@ impl State {
             Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => {
-                self.shares.take(piece);
+                if !self.run.interruptions.is_cancelled(piece.checkpoint()) {
+                    self.shares.take(piece);
+                }
                 self.post(from, Note::Taken);
             }
             Note::Taken => self.run.pieces_on_their_way -= 1,

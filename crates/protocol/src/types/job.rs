@@ -64,13 +64,24 @@ pub mod with_racks {
 /// What a machine lacks of memory.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Shortage {
-    /// It would like so many pages back.
-    Pages(usize),
+    /// It would like pages back.
+    Pages(Lack),
     /// It has so little left that Linux would soon kill a process, so the job must end.
     Fatal {
         /// The bytes of a program's memory for which one such machine has room, with their copies.
         capacity: NonZeroU64,
     },
+}
+
+/// The pages that a machine would like back, by its [budget](crate::restart::Ledger).
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Lack {
+    /// To leave room for checkpoints too. They are given only as far as that costs no other machine anything.
+    pub wanted: usize,
+    /// Those of them that are spilled if need be.
+    pub needed: usize,
+    /// Whether first touches must wait, since the warden is about to make room.
+    pub holds: bool,
 }
 
 impl Job {

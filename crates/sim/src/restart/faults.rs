@@ -126,7 +126,13 @@ impl Fleet {
         }
         if matches!(
             self.plan.twist,
-            Some(Twist::LoneCommit | Twist::SecondLoss | Twist::RackLoss | Twist::AfterReturn(_))
+            Some(
+                Twist::LoneCommit
+                    | Twist::SecondLoss
+                    | Twist::RackLoss
+                    | Twist::AfterReturn(_)
+                    | Twist::Stuck
+            )
         ) {
             return;
         }
@@ -157,6 +163,7 @@ impl Fleet {
     pub fn intercepts(&mut self, note: &Note, from: Peer, number: u32) -> bool {
         match self.plan.twist {
             Some(Twist::LoneCommit) => self.intercepts_commit(note, from, number),
+            Some(Twist::Stuck) => self.holds_pieces_up(note),
             Some(Twist::SecondLoss) => {
                 self.lose_two_in_turn(note, number);
                 false

@@ -42,6 +42,7 @@ pub struct Fleet {
     pub shown_by_head: u64,
     pub aim: Aim,
     pub changes_of_machines: super::changes::Changes,
+    pub pressure: super::pressure::Pressure,
     pub judge: Judge,
     /// When the last fault ended, or the last world began.
     pub disturbed: Duration,
@@ -136,6 +137,7 @@ impl Fleet {
             has_waited: false,
             changes: 0,
             changes_of_machines: Default::default(),
+            pressure: Default::default(),
             tally: Tally::default(),
             plan,
             dice,

@@ -11,6 +11,7 @@ use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, 
 use lockclock_protocol::restart::{HAS_ENDED, Host, LocalCheckpoint, Note, Over, Peer, Report, Share, Which};
 use lockclock_protocol::restart::{ShareId, Shares};
 use lockclock_protocol::{Machine, WorkerId};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,12 +25,21 @@ pub struct Machinery {
     unborn: BTreeSet<WorkerId>,
     attempt: CheckpointId,
     is_dealing: bool,
+    /// It has no room to load its part until it has given something up.
+    is_tight: Cell<bool>,
     recorder: Rc<Recorder>,
 }
 
 impl Machinery {
     pub fn new(term: Term, recorder: Rc<Recorder>) -> Self {
-        Self { term, unborn: BTreeSet::new(), attempt: CheckpointId::default(), is_dealing: false, recorder }
+        Self {
+            term,
+            unborn: BTreeSet::new(),
+            attempt: CheckpointId::default(),
+            is_dealing: false,
+            is_tight: Cell::new(false),
+            recorder,
+        }
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut World, Machine) -> T) -> Result<T, Over> {
@@ -101,10 +111,17 @@ impl Host for Machinery {
     }
 
     fn afford(&self, bytes: u64) -> Result<(), String> {
-        if bytes > 0 && self.is_crowded() { Err("a machine has no memory to spare".into()) } else { Ok(()) }
+        if bytes > 0 && self.is_crowded() || self.is_tight.get() {
+            Err("a machine has no memory to spare".into())
+        } else {
+            Ok(())
+        }
     }
 
-    fn return_memory(&self) {}
+    fn return_memory(&self) {
+        self.is_tight.set(false);
+        self.term.fleet().judge.may_have_shed |= self.term.plan.is_pressed();
+    }
 
     async fn undo(&mut self, heritage: &Heritage, _: &mut Report) -> Result<(), Failure> {
         if self.term.place() == 0 {
@@ -122,6 +139,8 @@ impl Host for Machinery {
     async fn start(&mut self, shares: Vec<Share>, _: usize) -> Result<(), Failure> {
         self.unborn = shares.iter().flat_map(|share| share.processes.keys().copied()).collect();
         self.term.fleet().launch(self.term.incarnation());
+        let may_be_tight = self.term.plan.is_pressed() && !self.term.incarnation().changes.can_be_recalled();
+        self.is_tight.set(may_be_tight && self.term.fleet().dice.chance(50));
         Ok(self.with(World::restart)?)
     }
 
@@ -189,6 +208,7 @@ impl Host for Machinery {
 
     fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
         let (mut image, mut share) = (self.with(|world, at| world.image_on(at))?, Share::default());
+        self.term.fleet().press_reader(self.term.me(), self.attempt);
         for run in runs(pages.pages()) {
             let fill = |first, bytes: &mut _| {
                 image.read(first, bytes);
@@ -249,6 +269,9 @@ impl Fleet {
                 let current = state.run.incarnation.clone().filter(|it| state.works_for(it));
                 current.into_iter().for_each(|it| state.post(it.members[0], Note::Crowded));
             });
+        }
+        if self.plan.is_pressed() && self.dice.chance(10) {
+            self.crowd(me, 1);
         }
         if self.dice.chance(30) {
             self.pass_on_output(me);

@@ -35,6 +35,8 @@ pub struct Judge {
     left_out: BTreeMap<Peer, u32>,
     /// Its checkpoint and the fewest copies that a share of that has, if it has said that memory is short.
     shortfall: Option<(CheckpointId, usize)>,
+    /// Whether a machine has been short of memory while the job ran, so that any share may have one copy.
+    pub may_have_shed: bool,
     /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
     resuming: Option<(usize, BTreeSet<Peer>)>,
     /// The latest interval in which the job has given up going back.
@@ -237,6 +239,7 @@ impl Judge {
 
     pub fn may_stop(&self) -> bool {
         let shortfall = self.shortfall.filter(|(id, _)| self.moments.contains_key(id));
-        self.lost.len() >= shortfall.map_or(self.copies, |it| it.1).min(self.holders.len()).max(1)
+        let copies = if self.may_have_shed { 1 } else { shortfall.map_or(self.copies, |it| it.1) };
+        self.lost.len() >= copies.min(self.holders.len()).max(1)
     }
 }

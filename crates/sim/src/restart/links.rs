@@ -101,6 +101,7 @@ impl Fleet {
             return;
         }
         self.watch_for(&letter.note, from, me);
+        self.press_receiver(&letter.note, me);
         let state = &self.warden(me).expect("it lives").state;
         if state.run.incarnation.as_ref().is_some_and(|it| it.number == number && state.works_for(it)) {
             self.with(me, |state, _| state.handle_letter(letter));

@@ -12,6 +12,7 @@ mod host;
 mod judge;
 mod links;
 mod outages;
+mod pressure;
 mod term;
 
 use crate::program::{RandomProgram, Task, Thread};
@@ -52,6 +53,13 @@ pub enum Twist {
     Crowded(u16),
     /// Among the usual faults, the job has named no mode. Many checkpoints are put off, and memory is often short.
     Unnamed,
+    /// Among the usual faults, machines are often crowded, attempts are hastened, and there is little room to go back.
+    Pressed {
+        /// Whether the job has named `restart`.
+        is_named: bool,
+    },
+    /// SIGTERM comes during a checkpoint whose pieces never arrive.
+    Stuck,
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
     LoneCommit,
     /// The fourth of five machines is cut off and dropped, and the fifth crashes before any share has been copied again.
@@ -148,7 +156,11 @@ impl Plan {
     }
 
     fn lacks_memory(&self) -> bool {
-        matches!(self.twist, Some(Twist::Shortage | Twist::Crowded(_)))
+        matches!(self.twist, Some(Twist::Shortage | Twist::Crowded(_))) || self.is_pressed()
+    }
+
+    fn is_pressed(&self) -> bool {
+        matches!(self.twist, Some(Twist::Pressed { .. }))
     }
 
     fn crowds(&self, peer: Peer) -> bool {
@@ -244,6 +256,9 @@ pub fn run_under(
     if matches!(twist, Some(Twist::Crowded(_))) {
         (job.machines, job.copies) = (4, 2);
     }
+    if matches!(twist, Some(Twist::Pressed { .. } | Twist::Stuck)) {
+        (job.machines, job.copies, job.limits.drafted_pages, job.limits.checkpoint_blocks) = (4, 2, 1, 1);
+    }
     if matches!(twist, Some(Twist::AfterReturn(_))) {
         (job.machines, job.copies) = (3, 2);
     }
@@ -257,6 +272,8 @@ pub fn run_under(
             Plan { has_data, every, has_head: true, ..plan }
         }
         Some(Twist::Unnamed) => Plan { has_data: false, obstacles: 10, ..plan },
+        Some(Twist::Pressed { is_named }) => Plan { has_data: plan.has_data && is_named, ..plan },
+        Some(Twist::Stuck) => Plan { has_data: true, obstacles: 0, every: Duration::from_secs(1), ..plan },
         _ => plan,
     };
     play(Plan { twist, ..plan }, dice)
@@ -269,6 +286,7 @@ fn play(plan: Plan, dice: Dice) -> Tally {
         let ending = run.await_ending();
         let mut fleet = run.fleet.borrow_mut();
         fleet.check_loss();
+        fleet.check_promptness(ending.as_ref());
         if !fleet.may_resume(ending.as_ref()) {
             return fleet.verdict(ending);
         }
@@ -347,6 +365,7 @@ impl Threads {
             term.fleet().stop_nodes(term.me(), term.incarnation());
             term.dawdle().await;
             let is_short = term.plan.twist == Some(Twist::Shortage) && term.fleet().dice.chance(70);
+            let is_short = is_short || term.plan.is_pressed() && term.fleet().dice.chance(50);
             let room = if is_short || term.plan.crowds(term.me()) { 0 } else { u64::MAX };
             term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), room, now));
         };

@@ -1,7 +1,7 @@
 //! A simulated warden during one incarnation, as its initiator and its member reach it.
 
-use super::Plan;
 use super::fleet::{Event, Fleet, Input};
+use super::{Plan, Twist};
 use lockclock_protocol::restart::{
     Driver, Entry, Incarnation, Over, Peer, Remark, Rules, Showing, State, Wishes, unshown,
 };
@@ -104,7 +104,10 @@ impl Driver for Term {
             job: &setup.job,
             every: Some(every),
             has_data,
-            is_best_effort: self.plan.twist == Some(super::Twist::Unnamed),
+            is_best_effort: matches!(
+                self.plan.twist,
+                Some(Twist::Unnamed | Twist::Pressed { is_named: false })
+            ),
             builds: None,
             kernel: self.me.machine.into(),
             is_resuming: self.is_resuming,
@@ -177,6 +180,9 @@ impl Driver for Term {
     /// The judge sees each entry, whether or not there is a disk.
     fn keep(&self, entry: Entry) -> Result<(), String> {
         let fleet = &mut *self.fleet();
+        if let Entry::Heritage(heritage) = entry {
+            fleet.check_undoomed(heritage.manifest.id);
+        }
         let disk = &mut fleet.disks[usize::from(self.me.machine)];
         match entry {
             Entry::Share(id, share) => {

@@ -4,7 +4,7 @@ use super::memory::SharedImage;
 use super::{Event, Setup, Station, World};
 use crate::{Dice, trace};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::job::Shortage;
+use lockclock_protocol::job::{Lack, Shortage};
 use lockclock_protocol::node::{self, Node, Transmit};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
@@ -94,7 +94,12 @@ impl World {
 
     /// Tells a node that its machine would like so many pages of memory back.
     pub fn run_short(&mut self, slot: Slot, pages: usize) {
-        self.input(slot, |node, now| node.handle_shortage(Shortage::Pages(pages), now));
+        self.lack(slot, Lack { wanted: pages, needed: pages, holds: false });
+    }
+
+    /// The same in full.
+    pub fn lack(&mut self, slot: Slot, lack: Lack) {
+        self.input(slot, |node, now| node.handle_shortage(Shortage::Pages(lack), now));
     }
 
     pub(super) fn timeout(&mut self, slot: Slot) {

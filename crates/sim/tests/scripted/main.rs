@@ -29,6 +29,7 @@ mod overtaking;
 mod overwrites;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
+mod pressure;
 mod promises;
 mod races;
 mod racks;

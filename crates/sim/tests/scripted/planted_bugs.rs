@@ -31,6 +31,7 @@ use crate::monitors::*;
 use crate::neighbours::*;
 use crate::overtaking::*;
 use crate::overwrites::*;
+use crate::pressure::*;
 use crate::promises::*;
 use crate::races::*;
 use crate::racks::*;
@@ -226,6 +227,15 @@ catches! {
     harmless_straggler: StragglerBlamedThoughNobodyWaits by but_not_while_nobody_waits_for_them saying "the wrong machines",
     unbarred_flow: OutputFlowsUnbarred by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back saying "is undone",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
+    needless_spills: SpillsForCheckpoints by nothing_is_spilled_to_leave_room_for_checkpoints saying "sooner than under",
+    unheld_touches: FirstTouchesNotHeld by a_first_touch_waits_while_the_warden_makes_room saying "fills a crowded",
+    unheard_crowding: CrowdingAwaitsAttempt by or_its_checkpoint_if_the_job_has_named_no_mode saying "was crowded",
+    unmissed_parcels: CancelledParcelsUnmissed by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
+    unread_draft: UnreadDraftForgotten by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
+    last_copy_shed: LastCopyShed by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "without need",
+    shed_base: ShedCopyTakenForBase by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
+    copies_before_the_job: CopiesKeptSoonerThanGoOn by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "without need",
+    no_deadline: LastCheckpointHasNoDeadline by a_job_whose_checkpoint_cannot_be_sent_stops_in_time_at_the_one_before saying "SIGKILL comes first",
     impatience: BarredJobIsImpatient by a_job_that_has_named_no_mode_outwaits_an_outage_and_a_silence_that_it_could_not_go_back_from saying "has not waited",
     fatal_smallness: SmallMachineEndsJob by a_small_machine_that_runs_out_of_memory_leaves saying "by a small machine",
     careless_rewind: RewindIgnoresFiles by a_job_that_loses_both_copies_goes_back_to_its_disks_or_its_start_if_it_can saying "is undone",

@@ -4,7 +4,8 @@ use crate::spawns::create;
 use crate::story::{Story, after};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::{Consistency, Mode, OnFailure, Regime, SHARED_BASE};
+use lockclock_protocol::job::{Consistency, Lack, Mode, OnFailure, Regime, SHARED_BASE};
+use lockclock_protocol::restart::{Claim, Ledger};
 use lockclock_protocol::{LockId, Machine, Slot};
 use std::time::Duration;
 
@@ -154,6 +155,45 @@ pub fn a_sweep_keeps_a_token_that_was_used_while_it_waited() {
 
         assert_eq!(story.reads(8, LockId(after(x, 8)), x), value);
     }
+}
+
+/// A machine of a gigabyte, in a job that has named no mode, with so many megabytes free and so many in its warden.
+fn lack(free: u64, wardens: u64) -> Lack {
+    let ledger = Ledger { size: 1 << 30, free: free << 20, keep_free: None, owed: 0, wardens: wardens << 20 };
+    ledger.lack(Claim::first(true), ledger.is_crowded(Claim::first(true)))
+}
+
+#[test]
+pub fn nothing_is_spilled_to_leave_room_for_checkpoints() {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.limits.unspilled_blocks = 0);
+    let (own, foreign) = (story.page_at(&[0, 4]), story.page_at(&[0, 1]));
+    story.sets(2, own, 1);
+    story.sets(4, foreign, 2);
+    story.meet(&[2, 4]);
+    story.gets(2, foreign);
+    for (free, wardens) in [(200, 0), (60, 300), (40, 300)] {
+        story.world.lack(Slot(1), lack(free, wardens));
+        story.settle();
+    }
+    assert_eq!(story.total(|it| it.pages_spilled), 0, "pages are spilled sooner than under `stop`");
+    assert_eq!(story.total(|it| it.blocks_evicted), 1);
+    story.world.lack(Slot(1), lack(40, 0));
+    story.settle();
+    assert!(story.total(|it| it.pages_spilled) > 0);
+}
+
+#[test]
+pub fn a_first_touch_waits_while_the_warden_makes_room() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let (old, new) = (story.page_at(&[0, 4]), story.page_at(&[0, 1]));
+    story.sets(2, old, 1);
+    story.world.lack(Slot(1), lack(40, 300));
+    story.sets(2, old, 2);
+    let errand = story.starts(2, async move |t| t.set(new, 3).await);
+    story.settle();
+    assert!(story.has_no_result(&errand), "a worker fills a crowded machine");
+    story.world.lack(Slot(1), lack(340, 0));
+    story.finishes(errand);
 }
 
 /// `main` fills many blocks, and its machine wants so many pages back. Gives how many are spilled, and how many could be.

@@ -137,7 +137,7 @@ impl Engine {
     pub fn handle_shortage(&mut self, shortage: Shortage) {
         if !self.halted && self.startup.is_none() {
             match shortage {
-                Shortage::Pages(pages) => self.agent.pages.handle_shortage(pages, &mut self.cx),
+                Shortage::Pages(lack) => self.agent.handle_lack(lack, &mut self.cx),
                 Shortage::Fatal { capacity } => self.cx.ask_registry(Ask::OutOfMemory(self.cx.me, capacity)),
             }
             self.run();

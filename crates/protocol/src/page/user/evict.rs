@@ -8,6 +8,8 @@
 //! Once `main` has had much spilled, the rest of what it has filled follows at leisure, though the machine is no longer short. That
 //! *spreads* it over the homes, or all threads would queue for it here, and this machine would have no room for its own.
 //!
+//! What the machine only *wants*, as room for checkpoints, is not spilled, unless spreading would send it anyway.
+//!
 //! Why it is safe. A spill is a surrender and then an eviction, and either may happen at any moment. A page that has no
 //! memory reads as zeroes, and one is found to be so and freed in one step, while no worker can store to it.
 
@@ -16,8 +18,8 @@ use super::state::State::{Offered, Owned};
 use super::{ENTRIES_SHARE, PageUser};
 use crate::WorkerId;
 use crate::context::Context;
-use crate::types::job::Mode;
-use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet, runs};
+use crate::types::job::{Lack, Mode};
+use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageSet, runs};
 use std::collections::{BTreeSet, VecDeque};
 
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
@@ -41,6 +43,10 @@ pub(super) struct Cache {
     /// The bytes that count against `--cache`, and the pages that the machine still wants back.
     charge: usize,
     shortage: usize,
+    /// So many of those it can do without.
+    dispensable: usize,
+    /// As in [`Lack`].
+    holds: bool,
 }
 
 impl Cache {
@@ -51,10 +57,42 @@ impl Cache {
 
     /// Whether the queue has more than it should. Its newest blocks stay, since workers may still be filling them.
     fn is_overfull(&self, cx: &Context) -> bool {
-        let (limits, blocks) = (&cx.job.limits, self.queue.len());
+        (self.shortage > 0 && self.queue.len() > cx.job.limits.unspilled_blocks) || self.exceeds_cache(cx)
+    }
+
+    fn exceeds_cache(&self, cx: &Context) -> bool {
         let exceeds = |cache| self.charge as u64 > cache - cache / ENTRIES_SHARE - cache / SPARE_SHARE;
-        (self.shortage > 0 && blocks > limits.unspilled_blocks)
-            || (cx.job.cache.is_some_and(exceeds) && blocks > limits.least_blocks)
+        cx.job.cache.is_some_and(exceeds) && self.queue.len() > cx.job.limits.least_blocks
+    }
+
+    fn is_spreading(&self, cx: &Context) -> bool {
+        self.spilled >= SPREADING_FACTOR * cx.job.limits.spilling_pages
+    }
+
+    /// The pages that are still to be spilled, if there is no other way.
+    fn needed(&self) -> usize {
+        self.shortage.saturating_sub(self.dispensable)
+    }
+
+    /// The next block to spill at the link's full pace.
+    fn next_to_spill(&mut self, cx: &Context) -> Option<Block> {
+        if self.needed() > 0 {
+            return self.owning.pop_first();
+        }
+        let block = *self.filled.first().filter(|_| self.shortage > 0 && self.is_spreading(cx))?;
+        self.owning.remove(&block);
+        Some(block)
+    }
+
+    /// Whether it is of no use to evict a block now, since only a spill would free it. Its workers would just fault on it again.
+    fn spares(&self, block: Block, cached: &mut CachedBlock, cx: &mut Context) -> bool {
+        let is_spread = self.is_spreading(cx) && cached.is_mains(cx);
+        if self.needed() > 0 || self.exceeds_cache(cx) || is_spread || cached.states[Owned].is_empty() {
+            return false;
+        }
+        let is_blank = |page| cx.image.page(page) == [0; PAGE_SIZE];
+        cached.has_data = cached.has_data || !block.pages(cached.states[Owned]).all(is_blank);
+        cached.has_data && cached.states[Owned].len() >= (cached.resident & !cached.states[Owned]).len()
     }
 }
 
@@ -65,6 +103,11 @@ fn is_home_here(block: Block, cx: &Context) -> bool {
 }
 
 impl CachedBlock {
+    /// Whether only `main` has used it here.
+    fn is_mains(&self, cx: &Context) -> bool {
+        cx.job.mode == Mode::Threads && matches!(&self.readers[..], [only] if only.worker == WorkerId(0))
+    }
+
     /// The owned pages that no worker is in the habit of writing.
     fn cold(&self) -> PageSet {
         let habitual = |reader: &Reader| reader.writable & reader.long_writable;
@@ -85,9 +128,13 @@ impl PageUser {
         }
     }
 
-    /// The machine would like so many pages back, whatever it wanted before.
-    pub fn handle_shortage(&mut self, pages: usize, cx: &mut Context) {
-        (self.cache.shortage, self.cache.resting) = (pages, self.cache.resting.saturating_sub(1));
+    /// The machine would like so much back, whatever it wanted before. Workers that have been held become watchers that may go on.
+    pub fn handle_lack(&mut self, Lack { wanted, needed, holds }: Lack, cx: &mut Context) {
+        (self.cache.shortage, self.cache.dispensable) = (wanted.max(needed), wanted.saturating_sub(needed));
+        self.cache.resting = self.cache.resting.saturating_sub(1);
+        if std::mem::replace(&mut self.cache.holds, holds) {
+            self.in_flight.note_progress();
+        }
         self.accounts.find_deaf();
         self.make_room(cx);
     }
@@ -104,7 +151,11 @@ impl PageUser {
                 if self.cache.shortage > 0 { cached.imaged & cached.writers() } else { PageSet::NONE };
             if cached.used.take_if(|&mut at| cx.counters.faults - at >= recent).is_some() {
                 self.cache.queue.push_back(block);
-            } else if cached.used.is_some() || cached.is_awaited() || self.accounts.would_keep(cached) {
+            } else if cached.used.is_some()
+                || cached.is_awaited()
+                || self.accounts.would_keep(cached)
+                || self.cache.spares(block, cached, cx)
+            {
                 self.cache.queue.push_back(block);
                 skipped += 1;
             } else if !written.is_empty() && self.is_link_full(cx) {
@@ -117,14 +168,13 @@ impl PageUser {
                 cx.counters.blocks_evicted += 1;
             }
         }
-        while self.cache.shortage > 0
-            && !self.is_link_full(cx)
-            && let Some(block) = self.cache.owning.pop_first()
+        while !self.is_link_full(cx)
+            && let Some(block) = self.cache.next_to_spill(cx)
         {
             self.spill(block, cx);
         }
         let window = cx.job.limits.spilling_pages;
-        while self.cache.spilled >= SPREADING_FACTOR * window
+        while self.cache.is_spreading(cx)
             && self.cache.resting == 0
             && self.in_flight.pages() <= window / SPREADING_FACTOR
             && let Some(&block) = self.cache.filled.first()
@@ -133,8 +183,17 @@ impl PageUser {
             self.spill(block, cx);
         }
         // What cannot be had now is not looked for until the machine asks again.
-        if skipped > 0 && self.cache.is_overfull(cx) && self.cache.owning.is_empty() {
+        if skipped > 0 && self.cache.is_overfull(cx) && self.to_spill(cx) == 0 {
             self.cache.shortage = 0;
+        }
+    }
+
+    /// The pages that spills are still to free.
+    fn to_spill(&self, cx: &Context) -> usize {
+        match &self.cache {
+            cache if cache.is_spreading(cx) && !cache.filled.is_empty() => cache.shortage,
+            cache if !cache.owning.is_empty() => cache.needed(),
+            _ => 0,
         }
     }
 
@@ -144,7 +203,20 @@ impl PageUser {
 
     /// Whether workers must wait, since they could fill pages faster than others leave.
     pub(super) fn is_far_behind(&self, cx: &Context) -> bool {
-        self.cache.shortage >= cx.job.limits.spilling_pages && self.is_link_full(cx)
+        self.cache.needed().max(self.to_spill(cx)) >= cx.job.limits.spilling_pages && self.is_link_full(cx)
+    }
+
+    /// Whether memory may be made ready ahead of a worker. That takes tens of megabytes for each, which no hold could stop.
+    pub(super) fn may_look_ahead(&self, cx: &Context) -> bool {
+        self.cache.dispensable == 0 || self.cache.is_spreading(cx)
+    }
+
+    /// Whether a worker must wait for a page that would take memory, until the warden has made room.
+    pub(super) fn is_held(&self, worker: WorkerId, page: Page) -> bool {
+        planted::bug!(FirstTouchesNotHeld => return false);
+        self.cache.holds
+            && worker != WorkerId::CHECKPOINTER
+            && self.blocks.get(&page.block()).is_none_or(|it| !it.resident.contains(page))
     }
 
     /// Evicts the blocks that only the checkpointer has used.
@@ -162,7 +234,7 @@ impl PageUser {
     fn evict(&mut self, block: Block, cx: &mut Context) {
         let cached = self.blocks.entry(block).or_default();
         self.cache.charge -= std::mem::take(&mut cached.charge);
-        cached.is_queued = false;
+        (cached.is_queued, cached.has_data) = (false, false);
         let merged: Vec<_> =
             cached.frames.iter_mut().map(|(&page, frame)| (page, std::mem::take(&mut frame.locks))).collect();
         for (page, locks) in merged {
@@ -190,9 +262,7 @@ impl PageUser {
             if is_short {
                 // They can then go whenever their turn comes, though their workers sleep.
                 self.accounts.withdraw(block, cached, cold);
-                if cx.job.mode == Mode::Threads
-                    && matches!(&cached.readers[..], [only] if only.worker == WorkerId(0))
-                {
+                if cached.is_mains(cx) {
                     self.cache.filled.insert(block);
                 }
             }

@@ -28,13 +28,13 @@ pub(super) struct Setbacks {
 }
 
 impl Setbacks {
-    /// Whether [`Initiator::give_way`] has something to do.
+    /// Whether [`Initiator::give_memory_up`] or [`Initiator::give_way`] has something to do.
     pub fn must_give_way(self, state: &State) -> bool {
         state.run.awaits_input || self.must_drop_shares(state) || self.must_show(state)
     }
 
     fn must_drop_shares(self, state: &State) -> bool {
-        !self.has_dropped_shares && (state.run.is_crowded || self.shortages >= FAILURES_TO_GIVE_UP)
+        !self.has_dropped_shares && (!state.run.crowded.is_empty() || self.shortages >= FAILURES_TO_GIVE_UP)
     }
 
     fn must_show(self, state: &State) -> bool {
@@ -58,18 +58,27 @@ impl<D: Driver> Initiator<'_, D> {
             }
         }
         // A machine that is still crowded says so again, and the attempt's own copies may have been the cause.
-        self.term.change(|state| state.run.is_crowded = false)
+        self.term.change(|state| state.run.crowded.clear())
     }
 
-    /// Gives up what stands in the program's way.
-    pub(super) async fn give_way(&mut self) -> Result<(), Over> {
+    /// Frees the checkpoint if the program needs its memory, or if no later one fits beside it.
+    pub(super) async fn give_memory_up(&mut self) -> Result<(), Over> {
         let (term, setbacks) = (self.term, self.setbacks);
         if term.change(|state| setbacks.must_drop_shares(state))? {
-            self.bar(HAS_GROWN).await?;
+            // The job's start takes no memory, so it can still go back to that.
+            if self.manifest.roster.is_some() {
+                self.bar(HAS_GROWN).await?;
+            }
             let _ = self.ask(Order::DropShares).await?;
             self.setbacks.has_dropped_shares = true;
             self.warn(IS_TOO_LARGE.into());
         }
+        Ok(())
+    }
+
+    /// Gives up what else stands in the program's way.
+    pub(super) async fn give_way(&mut self) -> Result<(), Over> {
+        let (term, setbacks) = (self.term, self.setbacks);
         if term.change(|state| std::mem::take(&mut state.run.awaits_input))? {
             // Each flush leaves one, and of those that change nothing only the last is of use.
             term.change(|state| state.run.rewrites.retain(|it| it.is_needed() || it.final_length.is_some()))?;

@@ -131,7 +131,8 @@ impl<D: Driver> Initiator<'_, D> {
         loop {
             let left = patience.saturating_sub(term.now() - start);
             let setbacks = Some(self.setbacks).filter(|_| term.rules().is_best_effort);
-            let must_give_way = |state: &State| setbacks.is_some_and(|it| it.must_give_way(state));
+            let must_give_way =
+                |state: &State| setbacks.map_or(!state.run.crowded.is_empty(), |it| it.must_give_way(state));
             let awaits_reader = self.awaits_reader;
             let has_reader = |state: &mut State| awaits_reader && !state.outlet.is_unattended();
             let look = |state: &mut State| match is_due(state) {
@@ -145,6 +146,7 @@ impl<D: Driver> Initiator<'_, D> {
                         self.show().await?;
                     }
                     self.gather().await?;
+                    self.make_room().await?;
                     if setbacks.is_some() {
                         self.give_way().await?;
                     }

@@ -1,0 +1,70 @@
+//! Machines whose programs need the memory that checkpoints have, and a SIGTERM that leaves too little time for one.
+
+use super::Twist;
+use super::faults::{Blow, Harm};
+use super::fleet::{Event, Fleet};
+use lockclock_protocol::job::Ending;
+use lockclock_protocol::restart::{CheckpointId, Note, Order, Peer};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// The time from SIGTERM by which a job must have stopped.
+const GRACE: Duration = Duration::from_secs(25);
+
+/// What has come of [`Twist::Pressed`] or [`Twist::Stuck`].
+#[derive(Default)]
+pub struct Pressure {
+    /// The attempts during which a machine was crowded before it had read its part.
+    doomed: BTreeSet<CheckpointId>,
+    signalled_at: Option<Duration>,
+}
+
+impl Fleet {
+    /// With this chance in a hundred, does what a warden does when a node says that its machine is crowded. Tells whether it has.
+    pub fn crowd(&mut self, me: Peer, chance: u32) -> bool {
+        self.plan.is_pressed()
+            && self.dice.chance(chance)
+            && self.with(me, |state, _| {
+                let works = state.run.incarnation.as_ref().is_some_and(|it| state.works_for(it));
+                works.then(|| state.handle_crowding()).is_some()
+            })
+    }
+
+    /// A member reads for that attempt, and may be crowded or told to hurry meanwhile.
+    pub fn press_reader(&mut self, me: Peer, attempt: CheckpointId) {
+        if self.crowd(me, 2) {
+            self.pressure.doomed.insert(attempt);
+        } else if self.plan.is_pressed() && self.dice.chance(20) {
+            self.with(me, |state, _| state.broadcast(Note::Hasten(attempt, None)));
+        }
+    }
+
+    /// A note is about to arrive. A member that has done its part may be crowded by the parcels of others.
+    pub fn press_receiver(&mut self, note: &Note, me: Peer) {
+        if matches!(note, Note::Piece(_)) {
+            self.crowd(me, 2);
+        }
+    }
+
+    pub fn check_undoomed(&self, id: CheckpointId) {
+        assert!(!self.pressure.doomed.contains(&id), "an attempt has gone on, though a machine was crowded");
+    }
+
+    /// Once the job has a checkpoint, SIGTERM comes during the next, and no piece arrives until it is resumed.
+    pub fn holds_pieces_up(&mut self, note: &Note) -> bool {
+        let is_due = matches!(note, Note::Order(Order::Store)) && self.judge.checked() > 0;
+        if is_due && self.pressure.signalled_at.is_none() {
+            self.pressure.signalled_at = Some(self.now());
+            self.agenda.at(self.now(), Event::Blow(Blow::Strike(Harm::Adjournment, 0, 0)));
+        }
+        matches!(note, Note::Piece(_)) && self.pressure.signalled_at.is_some() && !self.is_resuming
+    }
+
+    /// The job has ended like this.
+    pub fn check_promptness(&self, ending: Option<&Ending>) {
+        if self.plan.twist == Some(Twist::Stuck) && !self.is_resuming {
+            let took = self.now() - self.pressure.signalled_at.expect("it has taken checkpoints");
+            assert!(took < GRACE, "SIGKILL comes first, {took:?} before {ending:?}");
+        }
+    }
+}
