@@ -55,6 +55,16 @@ impl Piece {
     pub(super) fn checkpoint(&self) -> CheckpointId {
         self.id.0
     }
+
+    /// Whether it is of a parcel, and not of a share.
+    pub fn is_parcel(&self) -> bool {
+        self.id.1 >= FIRST_PARCEL
+    }
+
+    /// The share that its receiver must have.
+    pub fn base(&self) -> Option<ShareId> {
+        self.base.map(|it| (it, self.id.1))
+    }
 }
 
 /// A page's bytes, which are copied only as they are sent. So pieces that wait for the network take no room.

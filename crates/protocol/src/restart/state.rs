@@ -296,6 +296,11 @@ impl State {
         !self.is_barred() && self.agreement.is_with_majority(now)
     }
 
+    /// Whether it has all of that share in its memory.
+    pub fn has_share(&self, id: ShareId) -> bool {
+        self.shares.get(id).is_some()
+    }
+
     pub(super) fn owes_output(&self) -> bool {
         self.heritage.as_ref().is_some_and(|it| it.manifest.footprint.owes_output())
     }

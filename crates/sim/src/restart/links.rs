@@ -65,6 +65,7 @@ impl Fleet {
 
     fn send(&mut self, me: Peer, to: Peer, letter: Letter) {
         self.watch_for(&letter.note, me, to);
+        self.check_shares(&letter.note, to);
         let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
         let (number, now) =
             (warden.state.number().expect("it works for one"), warden.clock(self.agenda.now()));

@@ -364,8 +364,8 @@ impl Threads {
             restart::serve(&term, &mut Machinery::new(term.clone(), recorder)).await;
             term.fleet().stop_nodes(term.me(), term.incarnation());
             term.dawdle().await;
-            let is_short = term.plan.twist == Some(Twist::Shortage) && term.fleet().dice.chance(70);
-            let is_short = is_short || term.plan.is_pressed() && term.fleet().dice.chance(50);
+            let is_short = (term.plan.twist == Some(Twist::Shortage) || term.plan.is_pressed())
+                && term.fleet().dice.chance(70);
             let room = if is_short || term.plan.crowds(term.me()) { 0 } else { u64::MAX };
             term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), room, now));
         };

@@ -41,8 +41,36 @@ impl Fleet {
 
     /// A note is about to arrive. A member that has done its part may be crowded by the parcels of others.
     pub fn press_receiver(&mut self, note: &Note, me: Peer) {
-        if matches!(note, Note::Piece(_)) {
-            self.crowd(me, 2);
+        if let Note::Piece(piece) = note {
+            self.crowd(me, if piece.is_parcel() { 20 } else { 1 });
+        }
+    }
+
+    /// A note is sent to a member. No share may have been given up that the job counts on.
+    pub fn check_shares(&self, note: &Note, to: Peer) {
+        let Some(latest) =
+            self.latest().filter(|_| self.plan.twist == Some(Twist::Pressed { is_named: true }))
+        else {
+            return;
+        };
+        let members = Vec::from_iter(self.wardens.iter().flatten().filter(|it| it.state.works_for(latest)));
+        if members.len() < latest.members.len() {
+            return;
+        }
+        match note {
+            Note::Piece(piece) => {
+                let has_base = |id| members.iter().any(|it| it.me == to && it.state.has_share(id));
+                assert!(
+                    piece.base().is_none_or(has_base),
+                    "a difference is sent to a holder that has shed its base"
+                );
+            }
+            Note::Order(Order::Pause) => {
+                let manifest = &members[0].state.heritage.as_ref().expect("the workers run").manifest;
+                let is_held = |index| members.iter().any(|it| it.state.has_share((manifest.id, index)));
+                assert!((0..manifest.savers.len()).all(is_held), "the last copy of a share is shed");
+            }
+            _ => {}
         }
     }
 

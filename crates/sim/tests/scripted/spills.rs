@@ -177,6 +177,7 @@ pub fn nothing_is_spilled_to_leave_room_for_checkpoints() {
     }
     assert_eq!(story.total(|it| it.pages_spilled), 0, "pages are spilled sooner than under `stop`");
     assert_eq!(story.total(|it| it.blocks_evicted), 1);
+    lets_go(&mut story, 2);
     story.world.lack(Slot(1), lack(40, 0));
     story.settle();
     assert!(story.total(|it| it.pages_spilled) > 0);
