@@ -39,10 +39,12 @@ impl Fleet {
         }
     }
 
-    /// A note is about to arrive. A member that has done its part may be crowded by the parcels of others.
+    /// A note is about to arrive. A member that has done its part may still be crowded, as may one between attempts.
     pub fn press_receiver(&mut self, note: &Note, me: Peer) {
-        if let Note::Piece(piece) = note {
-            self.crowd(me, if piece.is_parcel() { 20 } else { 1 });
+        match note {
+            Note::Piece(piece) => _ = self.crowd(me, if piece.is_parcel() { 20 } else { 1 }),
+            Note::Order(Order::Pause | Order::Propose(_)) => _ = self.crowd(me, 3),
+            _ => {}
         }
     }
 

@@ -26,6 +26,7 @@ use crate::handovers::*;
 use crate::held_back::*;
 use crate::large::*;
 use crate::loans::*;
+use crate::long_sections::*;
 use crate::meshes::*;
 use crate::monitors::*;
 use crate::neighbours::*;
@@ -50,6 +51,8 @@ use crate::witnesses::*;
 catches! {
     freed_stores: UnlockOutrunsFreedStores by stores_to_a_freed_block_do_not_race_with_its_next_life saying "the program has none",
     unsaved_at_a_breach: BreachMissesUnsavedReleases by a_breach_waits_for_a_release_that_has_yet_to_reach_its_home saying "wrong byte",
+    unnamed_store: NeighboursStoresUnnamed by it_sees_what_a_neighbour_has_published saying "missed a store",
+    unnamed_write: NodesWritesUnnamed by and_what_another_node_has saying "missed a store",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
@@ -237,6 +240,7 @@ catches! {
     copies_before_the_job: CopiesKeptSoonerThanGoOn by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "without need",
     no_deadline: LastCheckpointHasNoDeadline by a_job_whose_checkpoint_cannot_be_sent_stops_in_time_at_the_one_before saying "SIGKILL comes first",
     impatience: BarredJobIsImpatient by a_job_that_has_named_no_mode_outwaits_an_outage_and_a_silence_that_it_could_not_go_back_from saying "has not waited",
+    uninformed_impatience: BarPassesOnlyAlongTheTree by so_it_does_if_it_is_barred_while_a_member_with_others_below_it_is_silent saying "has not waited",
     fatal_smallness: SmallMachineEndsJob by a_small_machine_that_runs_out_of_memory_leaves saying "by a small machine",
     careless_rewind: RewindIgnoresFiles by a_job_that_loses_both_copies_goes_back_to_its_disks_or_its_start_if_it_can saying "is undone",
     report_by_proxy: ReportOnlyByProxy by a_home_waits_for_the_locks_that_a_member_carries_over,
