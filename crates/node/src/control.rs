@@ -108,7 +108,7 @@ pub enum Notice {
     /// For the user, about something on this machine.
     Trouble(String),
     /// A [`Chore`] is done. The node's image can be opened at this path.
-    ChoreDone(Findings, PathBuf),
+    ChoreDone(Box<Findings>, PathBuf),
     /// A process whose parent had ended has failed, or may have answered SIGTERM with 0.
     OrphanFailed,
     /// The job has ended well, and the node stays for a rank's script that runs on. It says so again and again.

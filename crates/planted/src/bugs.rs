@@ -460,6 +460,8 @@ pub enum Bug {
     OutputFlowsUnbarred,
     /// After it has dropped its checkpoint, the next lacks the pages that have not changed.
     DroppedPagesForgotten,
+    /// It drops the parcels of a draft too, and goes on with that attempt.
+    DraftDroppedWithCheckpoint,
     /// Nodes spill in order to leave room for checkpoints, though the other machines may be as full.
     SpillsForCheckpoints,
     /// Workers go on filling a crowded machine while its warden makes room.

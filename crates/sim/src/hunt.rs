@@ -98,6 +98,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::BarredJobIsImpatient,
     Bug::BiasHidesStalePages,
     Bug::DroppedPagesForgotten,
+    Bug::DraftDroppedWithCheckpoint,
     Bug::SpillsForCheckpoints,
     Bug::FirstTouchesNotHeld,
     Bug::CrowdingAwaitsAttempt,

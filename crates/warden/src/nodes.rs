@@ -370,7 +370,7 @@ impl Sink for Tap {
                 News::Notice(Notice::Started { worker, pid }) => _ = nodes.workers.insert(*pid, *worker),
                 News::Notice(Notice::Exited { worker, .. }) => nodes.workers.retain(|_, it| it != worker),
                 News::Notice(Notice::ChoreDone(findings, image)) => {
-                    nodes.chores_done.push((findings.clone(), image.clone()))
+                    nodes.chores_done.push((Findings::clone(findings), image.clone()))
                 }
                 News::Notice(Notice::Ended(ending)) => {
                     _ = state.logic.run.ending.get_or_insert(ending.clone())

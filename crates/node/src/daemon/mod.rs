@@ -458,7 +458,7 @@ impl<'a> Daemon<'a> {
         if let Some(findings) = findings {
             // The warden must know of those before it completes a checkpoint.
             self.bury_orphans();
-            self.launcher.tell(Notice::ChoreDone(findings, self.image_path.clone()));
+            self.launcher.tell(Notice::ChoreDone(Box::new(findings), self.image_path.clone()));
         }
     }
 

@@ -24,8 +24,11 @@ const FATAL_SHARE: u64 = 32;
 const FATAL_BYTES: u64 = 512 << 20;
 /// Wardens that have less than one part in this many are not worth their checkpoint, until the job would otherwise end.
 const TRIFLING_SHARE: u64 = 64;
-/// A node whose spills keep pace may be this far into its margin: their window, and a quarter more.
-const SPILLING_LAG: u64 = 40 << 20;
+/// A spilled page takes three times its size more until its home has it. So many times those that are on their way must fit into what the
+/// margin has above the fatal level, and a node whose spills keep pace may be so far into that.
+const SPILLING_FACTOR: u64 = 4;
+const SPILLING_LAG: u64 = SPILLING_FACTOR * (32 << 20);
+const LEAST_WINDOW: u64 = 1 << 20;
 
 /// What a warden asks of its machine's memory. The default is that of a job without checkpoints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,9 +121,10 @@ impl Ledger {
     pub fn lack(&self, claim: Claim, holds: bool) -> Lack {
         let pages = |level: u64, free: u64| level.saturating_sub(free) as usize / PAGE_SIZE;
         let wanted = pages(self.goal(claim), self.free);
-        planted::bug!(SpillsForCheckpoints => return Lack { wanted, needed: wanted, holds });
+        let window = Some(pages(LEAST_WINDOW.max((self.margin() - self.fatal()) / SPILLING_FACTOR), 0));
+        planted::bug!(SpillsForCheckpoints => return Lack { wanted, needed: wanted, holds, window });
         let needed = pages(self.margin(), self.free.saturating_add(self.yielded_first(claim)));
-        Lack { wanted, needed: if claim.may_spill { wanted } else { needed }, holds }
+        Lack { wanted, needed: if claim.may_spill { wanted } else { needed }, holds, window }
     }
 }
 
@@ -130,6 +134,14 @@ pub(super) fn would_spills_help(machines: &[(u64, u64)], has_been_short: bool) -
     let is_short = |&(size, spare): &(u64, u64)| spare < size / CHECKPOINTS_SHARE - size / FREE_SHARE;
     let roomy = machines.iter().filter(|&&(size, spare)| spare >= size / 2).count();
     2 * roomy >= machines.len() && (has_been_short || machines.iter().any(is_short))
+}
+
+/// How many machines of this size a job needs in order to take checkpoints, also after it has lost one. The last has so many bytes,
+/// and stays until the next is whole.
+pub(super) fn machines_needed(size: u64, copies: u64, kept: u64, written: u64) -> u64 {
+    let bytes = kept.max(written) + copies * (kept + written);
+    // As much again as stays free goes to the nodes and workers themselves.
+    bytes.checked_div(size - 2 * size / FREE_SHARE).map_or(0, |filled| filled + 2)
 }
 
 #[cfg(test)]
@@ -171,6 +183,18 @@ mod tests {
         assert_eq!(verdict(named, 900, 3000), (1100, 100, false));
         assert_eq!(verdict(Claim { may_spill: true, ..named }, 900, 3000), (1100, 1100, false));
         assert!(verdict(named, 700, 3000).2 && !verdict(Claim { can_yield: false, ..named }, 100, 3000).2);
+    }
+
+    #[test]
+    fn a_job_that_rewrites_all_its_data_needs_five_times_that() {
+        assert_eq!(machines_needed(16_000, 2, 63_000, 63_000), 24);
+        assert_eq!(machines_needed(16_000, 2, 63_000, 0), 15);
+    }
+
+    #[test]
+    fn spills_on_their_way_do_not_fill_a_small_machine() {
+        let small = Ledger { size: 1536 * MB, ..ledger(90, 0) };
+        assert_eq!(small.lack(Claim::default(), false).window, Some(12 * 256));
     }
 
     #[test]

@@ -25,6 +25,8 @@ pub enum Chore {
     ReadRoster,
     /// Say where the master copies of its shards' pages are, and which pages have been discarded.
     Locate,
+    /// Say which pages have been spilled.
+    TakeSpilled,
     /// Start a checkpoint's threads.
     Reinstate(Roster),
 }
@@ -38,6 +40,8 @@ pub struct Findings {
     pub masters: Masters,
     /// The pages that it has found discarded since the last time.
     pub discarded: PageMap,
+    /// Those that it has spilled since it last said.
+    pub spilled: PageMap,
     /// Those that its workers can write.
     pub open: PageMap,
 }
@@ -73,9 +77,13 @@ impl Chores {
                 return Some(Findings {
                     masters,
                     discarded,
+                    spilled: node.engine_mut().take_spilled(),
                     open: node.engine()?.open_pages(),
                     ..Findings::default()
                 });
+            }
+            Chore::TakeSpilled => {
+                return Some(Findings { spilled: node.engine_mut().take_spilled(), ..Findings::default() });
             }
             Chore::Reinstate(roster) => node.engine_mut().reinstate(roster),
         }

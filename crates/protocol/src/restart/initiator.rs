@@ -10,6 +10,7 @@
 //! So does an unfinished line, at any time, if they would keep that to themselves.
 
 mod best_effort;
+mod draft;
 mod exposure;
 mod haste;
 mod output;
@@ -17,7 +18,7 @@ mod regroup;
 mod room;
 mod salvage;
 
-use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent, pages_of};
+use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent};
 use super::interruption::{IS_TOO_SLOW, is_cancellation};
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
@@ -43,6 +44,9 @@ const RUN_PER_FIRST_COST: u32 = 8;
 /// at the latest.
 const GUESSED_RATE: f64 = 200e6;
 const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
+/// Each is begun early enough to be whole when the last is this old, unless the job would then run less than so many times as long as it pauses.
+const MOST_AT_RISK: Duration = Duration::from_secs(60);
+const LEAST_RUN_PER_PAUSE: u32 = 16;
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
@@ -78,6 +82,10 @@ struct Initiator<'a, D> {
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
+    /// How long the workers stood still for the last attempt.
+    last_pause: Duration,
+    /// How many machines the job's checkpoints need, as far as that attempt could tell.
+    machines_needed: u64,
     /// Whether output waits in the manifest for a new head.
     awaits_reader: bool,
     /// As in the last [`Order::AllowSpills`].
@@ -98,6 +106,8 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
+        last_pause: Duration::ZERO,
+        machines_needed: 0,
         awaits_reader: false,
         allows_spills: false,
         short_of_copies: None,
@@ -116,6 +126,17 @@ fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
 }
 
+/// The longest that the job may run after an attempt which took so long in all, and paused it for so long.
+fn longest_run(length: Duration, pause: Duration, is_whole: bool) -> Duration {
+    // That checkpoint is as old as its attempt was long, and the next attempt may take a little longer.
+    let in_time = MOST_AT_RISK.saturating_sub(2 * length + length / 4);
+    in_time.max(pause * LEAST_RUN_PER_PAUSE).max(if is_whole {
+        MIN_INTERVAL
+    } else {
+        length.max(MIN_INTERVAL)
+    })
+}
+
 fn is_terminated(ending: &Ending) -> bool {
     ending.status == TERMINATED && ending.reason.is_some()
 }
@@ -131,15 +152,16 @@ impl<D: Driver> Initiator<'_, D> {
     async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
         let (name, start) = (<&str>::from(&order), self.term.now());
         self.term.broadcast(Note::Order(order))?;
-        self.take_reports(name, start).await
+        self.term.until(|state| self.is_answered(state).then_some(())).await?;
+        self.take_reports(name, start)
     }
 
-    async fn take_reports(&self, order: &str, start: Duration) -> Result<Outcome<Vec<Report>>, Over> {
-        let count = self.term.incarnation().members.len();
-        let all = |state: &mut State| {
-            (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))
-        };
-        let reports = self.term.until(all).await?.into_values();
+    fn is_answered(&self, state: &State) -> bool {
+        state.run.reports.len() == self.term.incarnation().members.len()
+    }
+
+    fn take_reports(&self, order: &str, start: Duration) -> Result<Outcome<Vec<Report>>, Over> {
+        let reports = self.term.change(|state| std::mem::take(&mut state.run.reports))?.into_values();
         debug!(order, took = ?(self.term.now() - start), "every member has reported");
         Ok(reports.map(|mut report| report.obstacle.take().map_or(Ok(report), Err)).collect())
     }
@@ -341,6 +363,7 @@ impl<D: Driver> Initiator<'_, D> {
             let (start, timeout) = (term.now(), rules.job.failure_timeout);
             let is_wanted = |state: &mut State| {
                 let is_full = state.run.has_many_readings
+                    || state.run.is_output_full()
                     || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
@@ -371,7 +394,9 @@ impl<D: Driver> Initiator<'_, D> {
             let had_none = self.manifest.cost.count == self.early.count;
             // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
             if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
-                let due = begun + MAX_FIRST_INTERVAL.min(self.guess_cost().await? * RUN_PER_COST);
+                let guess = self.guess_cost().await?;
+                let due = begun
+                    + MAX_FIRST_INTERVAL.min(guess * RUN_PER_COST).min(MOST_AT_RISK.saturating_sub(guess));
                 if term.now() < due {
                     interval = MIN_INTERVAL.max(due.saturating_sub(term.now()));
                     continue;
@@ -382,12 +407,18 @@ impl<D: Driver> Initiator<'_, D> {
             let is_whole = self.attempt(false).await?.is_ok();
             // Sending goes on beside the program, but one that needs the network itself then hardly moves.
             let cost = term.now() - start;
-            self.early.charge(term.now(), cost, is_whole);
+            let longest = longest_run(cost, self.last_pause, is_whole);
+            self.early.charge(term.now(), cost, is_whole, longest);
+            if !is_whole {
+                self.bound_output().await?;
+            }
             let run = cost * if had_none && is_whole { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = match rules.every {
                 Some(every) => every,
-                None if run <= interval * MAX_GROWTH => MIN_INTERVAL.max(run),
-                None => run.min((self.guess_cost().await? * RUN_PER_COST).max(interval * MAX_GROWTH)),
+                None if run <= interval * MAX_GROWTH => run.clamp(MIN_INTERVAL, longest),
+                None => {
+                    run.min(longest).min((self.guess_cost().await? * RUN_PER_COST).max(interval * MAX_GROWTH))
+                }
             };
         }
     }
@@ -649,7 +680,8 @@ impl<D: Driver> Initiator<'_, D> {
         if !is_last {
             let _ = self.ask(Order::Go).await?;
         }
-        let ((manifest, output), pause) = (cut?, self.term.now() - start - drafting);
+        self.last_pause = self.term.now() - start - drafting;
+        let ((manifest, output), pause) = (cut?, self.last_pause);
         let manifest = self.store(manifest, pause, is_last).await?;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
         self.commit(manifest, output).await?;
@@ -709,19 +741,20 @@ impl<D: Driver> Initiator<'_, D> {
         let job = self.term.rules().job;
         let (mut manifest, mut reports) = self.prepare().await?;
         self.compare_rooms(&reports).await?;
+        self.count_machines(&reports);
         let mut dealt = deal_pages(&reports, 0, job.copies);
         if may_draft && let Some(draft) = draft_of(&dealt, &reports, job.limits.drafted_pages) {
             let _ = self.ask(Order::Go).await?;
-            let (start, drafted) = (self.term.now(), pages_of(&draft).len());
-            let drafts = self.ask_in_time(Order::Draft(draft), is_last).await?.map_err(Failure::Obstacle)?;
+            let start = self.term.now();
+            let outcome = self.draft(draft, is_last).await;
             *drafting = self.term.now() - start;
+            let (drafted, unread) = outcome?;
             (manifest, reports) = self.prepare().await?;
-            let unread: usize = drafts.iter().map(|it| it.unread.len()).sum();
-            for (report, draft) in reports.iter_mut().zip(drafts) {
+            for (report, pages) in reports.iter_mut().zip(unread) {
                 planted::bug!(UnreadDraftForgotten => continue);
-                report.written.add(draft.unread.blocks());
+                report.written.add(pages.blocks());
             }
-            dealt = deal_pages(&reports, drafted - unread, job.copies);
+            dealt = deal_pages(&reports, drafted, job.copies);
         }
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
@@ -760,6 +793,16 @@ impl<D: Driver> Initiator<'_, D> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_on_the_wire_does_not_put_more_than_a_minute_at_risk() {
+        let seconds = Duration::from_secs;
+        for length in (1..=25).map(seconds) {
+            assert!(2 * length + longest_run(length, Duration::from_millis(100), true) <= MOST_AT_RISK);
+        }
+        assert_eq!(longest_run(seconds(100), seconds(2), true), seconds(32));
+        assert_eq!(longest_run(seconds(100), seconds(2), false), seconds(100));
+    }
 
     #[test]
     fn only_the_last_piece_of_an_unfinished_line_waits() {

@@ -42,16 +42,33 @@ struct Member<'a, D, H> {
     /// What has been read for the next, and the pages that were dealt to any machine for that.
     read: Vec<Share>,
     dealt: PageMap,
+    /// The pages that its nodes have spilled since the attempt's first cut, as far as it has asked.
+    spilled: PageMap,
+    /// How many parcels it has sent.
+    parcels: usize,
     concessions: room::Concessions,
 }
 
 /// Obeys the initiator until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
     let layout = term.incarnation().layout(term.rules().job.copies.into());
-    let (last, next, attempt, written, drafted, read, dealt) = Default::default();
+    let (last, next, attempt, written, drafted, read, dealt, spilled, parcels) = Default::default();
     let concessions = room::Concessions::new(term.rules().is_best_effort);
-    let mut member =
-        Member { term, host, layout, last, next, attempt, written, drafted, read, dealt, concessions };
+    let mut member = Member {
+        term,
+        host,
+        layout,
+        last,
+        next,
+        attempt,
+        written,
+        drafted,
+        read,
+        dealt,
+        spilled,
+        parcels,
+        concessions,
+    };
     while member.obey().await.is_ok() {}
 }
 
@@ -270,6 +287,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let findings = self.host.do_chore(Which::All, Chore::Locate).await?;
         for found in findings {
             report.open.add(found.open.blocks());
+            self.spilled.add(found.spilled.blocks());
             for (machine, pages) in found.masters {
                 report.masters.entry(machine).or_default().add(pages.blocks());
             }
@@ -302,15 +320,17 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.host.flush_output().await?;
         self.publish(Which::All).await?;
         self.locate(report).await?;
+        self.spilled = PageMap::default();
         report.written = self.written.clone();
         draft
     }
 
     /// Reads pages that will probably stay as they are.
     async fn draft(&mut self, deals: &[Deal], report: &mut Report) -> Result<(), Failure> {
-        self.dealt = pages_of(deals);
-        self.drafted.add(self.written.blocks().map(|(block, pages)| (block, pages & self.dealt.of(block))));
-        self.written.remove(self.drafted.blocks());
+        let dealt = pages_of(deals);
+        self.drafted.add(self.written.blocks().map(|(block, pages)| (block, pages & dealt.of(block))));
+        self.written.remove(dealt.blocks());
+        self.dealt.add(dealt.blocks());
         self.read_deal(deals, Some(&mut report.unread)).await
     }
 
@@ -326,8 +346,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.read_deal(deals, None).await
     }
 
-    /// Reads the pages that are dealt to this member, and passes on those that others are to save. In a draft that is hastened, it
-    /// leaves the rest `unread`.
+    /// Reads the pages that are dealt to this member, and passes on those that others are to save. In a draft, it leaves
+    /// `unread` those that have been spilled since, and all the rest once it is hastened.
     async fn read_deal(&mut self, deals: &[Deal], mut unread: Option<&mut PageMap>) -> Result<(), Failure> {
         let (term, place) = (self.term, self.term.place());
         let mut batches = Vec::new();
@@ -337,24 +357,38 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         // The savers take turns, so that several connections are busy.
         batches.sort_by_key(|&(turn, ..)| turn);
-        let mut parcel = (place + 1) * FIRST_PARCEL;
-        for (_, saver, blocks) in batches {
-            let haste = self.unless_ended(|state| Some(state.run.interruptions.haste(self.attempt))).await?;
-            if let Some(unread) = unread.as_mut().filter(|_| haste.is_some()) {
-                unread.add(blocks);
+        for (_, saver, mut blocks) in batches {
+            let haste = term.change(|state| {
+                self.check_use(state).map(|()| state.run.interruptions.haste(self.attempt))
+            })??;
+            if let Some(unread) = &mut unread {
+                if haste.is_none() {
+                    self.note_spills().await?;
+                }
+                let is_left = |it: &mut (Block, _)| haste.is_some() || !self.spilled.of(it.0).is_empty();
+                unread.add(blocks.extract_if(.., is_left));
+            }
+            if blocks.is_empty() {
                 continue;
             }
             for part in self.read_pages(blocks).await? {
                 if saver == place {
                     self.read.push(part);
                 } else {
-                    parcel += 1;
+                    self.parcels += 1;
+                    let parcel = (place + 1) * FIRST_PARCEL + self.parcels % FIRST_PARCEL;
                     let pieces = part.pieces((self.attempt, parcel), None).0;
                     self.send([(term.incarnation().members[saver], pieces)].into()).await?;
                 }
             }
         }
         self.unless_ended(|state| (state.run.pieces_on_their_way == 0).then_some(())).await
+    }
+
+    async fn note_spills(&mut self) -> Result<(), Failure> {
+        let findings = self.host.do_chore(Which::All, Chore::TakeSpilled).await?;
+        findings.iter().for_each(|found| self.spilled.add(found.spilled.blocks()));
+        Ok(())
     }
 
     async fn read_pages(&mut self, blocks: Vec<(Block, PageSet)>) -> Result<Vec<Share>, Failure> {
@@ -389,8 +423,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let (incarnation, base) = (self.term.incarnation(), self.last.checkpoint());
         self.next.shares().iter().zip(self.last.shares()).flat_map(move |((index, next), (_, last))| {
             self.layout[*index][1..].iter().map(move |holder| {
+                let has_kept = self.has_kept(*holder, *index);
+                planted::bug!(ShedCopyTakenForBase => let has_kept = true);
                 let is_based = !last.pages.is_empty()
-                    && self.has_kept(*holder, *index)
+                    && has_kept
                     && (base != incarnation.checkpoint
                         || incarnation.shares[*index].holders.contains(holder));
                 (*holder, next.pieces((self.attempt, *index), is_based.then_some((base, last))))
@@ -424,14 +460,17 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(())
     }
 
-    /// Waits until `look` finds something, unless the attempt is cancelled. A program that has ended has no use for a checkpoint either.
+    /// Fails if the attempt has been cancelled. A program that has ended has no use for a checkpoint either.
+    fn check_use(&self, state: &State) -> Result<(), Failure> {
+        match state.run.ending {
+            Some(_) => Err(Failure::Obstacle(HAS_ENDED.into())),
+            None => state.run.interruptions.check(self.attempt),
+        }
+    }
+
+    /// Waits until `look` finds something, or the attempt is of no more use.
     async fn unless_ended<T>(&self, look: impl Fn(&State) -> Option<T>) -> Result<T, Failure> {
-        let found = self.term.until(|state| match state.run.interruptions.check(self.attempt) {
-            _ if state.run.ending.is_some() => Some(Err(Failure::Obstacle(HAS_ENDED.into()))),
-            Err(failure) => Some(Err(failure)),
-            Ok(()) => look(state).map(Ok),
-        });
-        found.await?
+        self.term.until(|state| self.check_use(state).map(|()| look(state)).transpose()).await?
     }
 
     async fn store(&mut self) -> Result<(), Failure> {

@@ -194,6 +194,11 @@ impl Shares {
         self.whole.remove(&id)
     }
 
+    pub(super) fn remove_all(&mut self, checkpoint: CheckpointId) {
+        planted::bug!(DraftDroppedWithCheckpoint => self.whole.clear());
+        self.whole.retain(|id, _| id.0 != checkpoint);
+    }
+
     /// Gives those of one attempt, and drops any of an earlier.
     pub(super) fn take_parcels(&mut self, attempt: CheckpointId) -> Vec<Share> {
         let parcels = self.whole.extract_if(.., |&(_, number), _| number >= FIRST_PARCEL);

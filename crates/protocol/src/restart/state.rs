@@ -68,6 +68,10 @@ pub struct Run {
     pub rewrites: Vec<super::Rewrite>,
     /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
     pub is_output_wanted: bool,
+    /// It has asked for that since it last let the workers go, so no bound on what is held may be in its way.
+    is_flushing: bool,
+    /// The job has begun again, and can show nothing until a commit has compared its output with what it showed before.
+    pub(super) must_hold_all: bool,
     /// The name of the file that takes the job's output, if one is known to.
     pub output_file: Option<std::ffi::OsString>,
     /// At the initiator: the [`Note::Gather`]s that it has yet to answer.
@@ -141,10 +145,21 @@ impl Run {
         !self.terminations.is_empty()
     }
 
-    /// Whether the program must wait for the reader of its output, though no checkpoint does.
+    /// Whether the program must wait for the reader of its output, though no checkpoint does, or for a checkpoint to take that.
     pub fn is_output_backed_up(&self) -> bool {
         const MAX_BACKLOG: usize = 1 << 20;
-        self.is_flowing && self.output.len() > MAX_BACKLOG
+        self.is_flowing && self.output.len() > MAX_BACKLOG || self.is_output_full() && !self.is_flushing
+    }
+
+    /// Whether so much output is held that the program waits for a checkpoint. Every member is sent that.
+    pub(super) fn is_output_full(&self) -> bool {
+        const MOST_HELD: usize = 256 << 20;
+        self.output.len() > MOST_HELD && !self.must_hold_all
+    }
+
+    /// At the initiator: whether the job is to stop, or a machine to leave.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_adjourning() || !self.calls.leavers.is_empty()
     }
 }
 
@@ -422,7 +437,12 @@ impl State {
                 self.run.is_known_to_all |= !matches!(order, Order::Inspect);
                 match order {
                     Order::Pause | Order::Finish => self.run.is_output_wanted = true,
-                    Order::Commit => self.run.is_output_wanted = false,
+                    Order::Commit => (self.run.is_output_wanted, self.run.must_hold_all) = (false, false),
+                    _ => {}
+                }
+                match order {
+                    Order::Pause | Order::Finish | Order::Flush => self.run.is_flushing = true,
+                    Order::Go => self.run.is_flushing = false,
                     _ => {}
                 }
                 self.run.orders.push_back(order)

@@ -82,6 +82,8 @@ pub struct Lack {
     pub needed: usize,
     /// Whether first touches must wait, since the warden is about to make room.
     pub holds: bool,
+    /// The most spilled pages that it has room for on their way, if it has said.
+    pub window: Option<usize>,
 }
 
 impl Job {

@@ -94,7 +94,7 @@ impl World {
 
     /// Tells a node that its machine would like so many pages of memory back.
     pub fn run_short(&mut self, slot: Slot, pages: usize) {
-        self.lack(slot, Lack { wanted: pages, needed: pages, holds: false });
+        self.lack(slot, Lack { wanted: pages, needed: pages, ..Lack::default() });
     }
 
     /// The same in full.

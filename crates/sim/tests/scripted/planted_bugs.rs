@@ -230,6 +230,7 @@ catches! {
     harmless_straggler: StragglerBlamedThoughNobodyWaits by but_not_while_nobody_waits_for_them saying "the wrong machines",
     unbarred_flow: OutputFlowsUnbarred by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back saying "is undone",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
+    dropped_draft: DraftDroppedWithCheckpoint by or_its_checkpoint_if_the_job_has_named_no_mode saying "wrong byte",
     needless_spills: SpillsForCheckpoints by nothing_is_spilled_to_leave_room_for_checkpoints saying "sooner than under",
     unheld_touches: FirstTouchesNotHeld by a_first_touch_waits_while_the_warden_makes_room saying "fills a crowded",
     unheard_crowding: CrowdingAwaitsAttempt by or_its_checkpoint_if_the_job_has_named_no_mode saying "was crowded",

@@ -133,6 +133,11 @@ impl Engine {
         }
     }
 
+    /// The pages that have been spilled since the last time.
+    pub fn take_spilled(&mut self) -> lockclock_memory::PageMap {
+        self.agent.pages.take_spilled()
+    }
+
     /// Learns what the machine lacks of memory.
     pub fn handle_shortage(&mut self, shortage: Shortage) {
         if !self.halted && self.startup.is_none() {

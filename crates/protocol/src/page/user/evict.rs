@@ -19,7 +19,7 @@ use super::{ENTRIES_SHARE, PageUser};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::job::{Lack, Mode};
-use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, Page, PageSet, runs};
+use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, Page, PageMap, PageSet, runs};
 use std::collections::{BTreeSet, VecDeque};
 
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
@@ -38,6 +38,8 @@ pub(super) struct Cache {
     /// Those of them that only `main` has used here, and how many pages of such blocks have been spilled.
     filled: BTreeSet<Block>,
     spilled: usize,
+    /// The pages of any block that have been spilled since a checkpoint last asked.
+    departed: PageMap,
     /// The machine's looks at its memory for which spreading rests. Each start of a thread would wait for what is on its way.
     resting: u8,
     /// The bytes that count against `--cache`, and the pages that the machine still wants back.
@@ -47,6 +49,7 @@ pub(super) struct Cache {
     dispensable: usize,
     /// As in [`Lack`].
     holds: bool,
+    window: Option<usize>,
 }
 
 impl Cache {
@@ -63,6 +66,11 @@ impl Cache {
     fn exceeds_cache(&self, cx: &Context) -> bool {
         let exceeds = |cache| self.charge as u64 > cache - cache / ENTRIES_SHARE - cache / SPARE_SHARE;
         cx.job.cache.is_some_and(exceeds) && self.queue.len() > cx.job.limits.least_blocks
+    }
+
+    /// The most pages that are to be on their way to their homes.
+    fn window(&self, cx: &Context) -> usize {
+        cx.job.limits.spilling_pages.min(self.window.unwrap_or(usize::MAX))
     }
 
     fn is_spreading(&self, cx: &Context) -> bool {
@@ -129,9 +137,9 @@ impl PageUser {
     }
 
     /// The machine would like so much back, whatever it wanted before. Workers that have been held become watchers that may go on.
-    pub fn handle_lack(&mut self, Lack { wanted, needed, holds }: Lack, cx: &mut Context) {
+    pub fn handle_lack(&mut self, Lack { wanted, needed, holds, window }: Lack, cx: &mut Context) {
         (self.cache.shortage, self.cache.dispensable) = (wanted.max(needed), wanted.saturating_sub(needed));
-        self.cache.resting = self.cache.resting.saturating_sub(1);
+        (self.cache.window, self.cache.resting) = (window, self.cache.resting.saturating_sub(1));
         if std::mem::replace(&mut self.cache.holds, holds) {
             self.in_flight.note_progress();
         }
@@ -198,12 +206,12 @@ impl PageUser {
     }
 
     fn is_link_full(&self, cx: &Context) -> bool {
-        self.in_flight.pages() >= cx.job.limits.spilling_pages
+        self.in_flight.pages() >= self.cache.window(cx)
     }
 
     /// Whether workers must wait, since they could fill pages faster than others leave.
     pub(super) fn is_far_behind(&self, cx: &Context) -> bool {
-        self.cache.needed().max(self.to_spill(cx)) >= cx.job.limits.spilling_pages && self.is_link_full(cx)
+        self.cache.needed().max(self.to_spill(cx)) >= self.cache.window(cx) && self.is_link_full(cx)
     }
 
     /// Whether memory may be made ready ahead of a worker. That takes tens of megabytes for each, which no hold could stop.
@@ -286,8 +294,13 @@ impl PageUser {
         }
         cx.counters.pages_spilled += owned.len() as u64;
         self.cache.spilled += if is_filled { owned.len() } else { 0 };
+        self.cache.departed.add([(block, owned)]);
         self.surrender(block, owned, cached.writers(), cx);
         self.evict(block, cx);
+    }
+
+    pub fn take_spilled(&mut self) -> PageMap {
+        std::mem::take(&mut self.cache.departed)
     }
 
     /// Frees the pages that were found to be zeroes, if they still are and nobody can write them any more.

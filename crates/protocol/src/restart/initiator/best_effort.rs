@@ -14,7 +14,7 @@ use crate::restart::{Driver, HAS_ENDED, IS_TOO_LARGE, Order, Over, Remark, State
 const FAILURES_TO_GIVE_UP: u32 = 2;
 
 /// These follow "the program".
-const HAS_PRINTED: &str = "printed what no checkpoint could take";
+pub(super) const HAS_PRINTED: &str = "printed what no checkpoint could take";
 const HAS_ASKED: &str = "waited for standard input";
 const HAS_GROWN: &str = "needed the memory that its checkpoint had";
 
@@ -114,7 +114,13 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Tells the user of what is in the way of a checkpoint: of each thing once, or in such a job only of the first.
-    pub(super) fn warn(&mut self, obstacle: String) {
+    pub(super) fn warn(&mut self, mut obstacle: String) {
+        if obstacle.ends_with(IS_TOO_LARGE)
+            && self.machines_needed > self.term.incarnation().members.len() as u64
+        {
+            obstacle +=
+                &format!(" (checkpoints of this job need about {} such machines)", self.machines_needed);
+        }
         if self.term.rules().is_best_effort {
             if self.warnings.is_empty() {
                 self.term.say(Remark::Unprotected(&obstacle));

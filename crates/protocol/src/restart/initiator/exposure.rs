@@ -3,7 +3,7 @@
 //! The first is taken as soon as no child runs. Each is paid for afterwards, by the same share of running time as the regular ones.
 //! In a job that has named no mode, output that is held calls for one too, since someone may be waiting for it.
 
-use super::{Initiator, MAX_GROWTH, PAUSE_PATIENCE, RUN_PER_COST};
+use super::{Initiator, MAX_GROWTH, PAUSE_PATIENCE, RUN_PER_COST, longest_run};
 use crate::restart::{Driver, Failure, Order, Over, State};
 use std::time::Duration;
 
@@ -31,14 +31,14 @@ pub(super) struct Early {
 }
 
 impl Early {
-    /// To be told of each attempt at a checkpoint, early or not, as it ends.
-    pub fn charge(&mut self, now: Duration, cost: Duration, is_whole: bool) {
+    /// To be told of each attempt at a checkpoint, early or not, as it ends. It is paid for by `longest` at most.
+    pub fn charge(&mut self, now: Duration, cost: Duration, is_whole: bool, longest: Duration) {
         self.guessed_at = Duration::ZERO;
         if !is_whole && cost >= PAUSE_PATIENCE {
             self.runs_until = now + PAUSE_PATIENCE;
         }
         self.affordable_at =
-            now + (cost * RUN_PER_COST).max(if is_whole { Duration::ZERO } else { RETRY_GAP });
+            now + (cost * RUN_PER_COST).min(longest).max(if is_whole { Duration::ZERO } else { RETRY_GAP });
     }
 
     fn delay(&self, now: Duration) -> Duration {
@@ -92,10 +92,11 @@ impl<D: Driver> Initiator<'_, D> {
                 }
             };
             let cost = term.now() - start;
-            self.early.charge(term.now(), cost, is_whole);
+            let longest = longest_run(cost, self.last_pause, is_whole);
+            self.early.charge(term.now(), cost, is_whole, longest);
             if is_whole {
                 self.early.count += 1;
-                end = end.max(term.now() + (cost * RUN_PER_COST).min(interval * MAX_GROWTH));
+                end = end.max(term.now() + (cost * RUN_PER_COST).min(interval * MAX_GROWTH).min(longest));
             }
         }
     }
@@ -119,10 +120,10 @@ mod tests {
         assert_eq!(early.delay(now), PROBE_GAP);
         for _ in 0..100 {
             now += early.delay(now) + cost;
-            early.charge(now, cost, true);
+            early.charge(now, cost, true, longest_run(cost, cost, true));
         }
         assert!((0.029..0.03).contains(&(cost * 100).div_duration_f64(now)));
-        early.charge(now, Duration::ZERO, false);
+        early.charge(now, Duration::ZERO, false, Duration::MAX);
         assert_eq!(early.delay(now), RETRY_GAP);
     }
 }

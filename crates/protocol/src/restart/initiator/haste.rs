@@ -28,7 +28,7 @@ impl<D: Driver> Initiator<'_, D> {
         let (name, start) = (<&str>::from(&order), term.now());
         term.broadcast(Note::Order(order))?;
         let urgency = |state: &State| (state.run.is_adjourning(), !state.run.calls.leavers.is_empty());
-        let (count, mut known) = (term.incarnation().members.len(), (false, false));
+        let mut known = (false, false);
         loop {
             let left = term.change(|state| {
                 let (left, is_urgent) = (self.time_left(state), urgency(state) != known);
@@ -40,12 +40,12 @@ impl<D: Driver> Initiator<'_, D> {
                 }
                 left.filter(|it| !it.is_zero())
             })?;
-            let news = |state: &mut State| match state.run.reports.len() == count {
+            let news = |state: &mut State| match self.is_answered(state) {
                 false => (urgency(state) != known).then_some(false),
                 true => Some(true),
             };
             if term.watch(left.unwrap_or(Duration::MAX), news).await? == Some(true) {
-                return self.take_reports(name, start).await;
+                return self.take_reports(name, start);
             }
         }
     }

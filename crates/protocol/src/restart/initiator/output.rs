@@ -171,14 +171,31 @@ impl<D: Driver> Initiator<'_, D> {
         }
         let has_changed = term.change(|state| state.run.rewrites.iter().any(is_due))?;
         if asked.iter().any(|it| it.1 == Gathering::Show || it.1 == Gathering::Measure && has_changed) {
-            self.show_early().await?;
+            self.show_early(HAS_LOOKED).await?;
         }
         let kept = if self.awaits_reader { self.unconfirmed()?.1.len() } else { 0 };
         let held = term.change(|state| (kept + state.run.output.len()) as u64)?;
         asked.into_iter().try_for_each(|(peer, _)| term.send(peer, Note::Gathered(held)))
     }
 
-    async fn show_early(&mut self) -> Result<(), Over> {
+    /// An attempt has failed. If the program is waiting for one to take its output, that is shown, and the job cannot go back.
+    pub(super) async fn bound_output(&mut self) -> Result<(), Over> {
+        const IS_FULL: &str = "one has just been put off, and 256 MB of output cannot wait for another";
+        let term = self.term;
+        if !term.change(|state| state.run.is_output_full() && !state.run.is_adjourning())? {
+            return Ok(());
+        }
+        if self.manifest.footprint.owes_output() {
+            return term.change(|state| state.run.must_hold_all = true);
+        }
+        if !term.rules().is_best_effort && self.warnings.insert(IS_FULL.into()) {
+            term.say(Remark::Unprotected(IS_FULL));
+        }
+        self.show_early(super::best_effort::HAS_PRINTED).await
+    }
+
+    /// Shows all that is held, for this reason.
+    async fn show_early(&mut self, what: &str) -> Result<(), Over> {
         let (term, manifest) = (self.term, &mut self.manifest);
         let (output, rewrites, is_barred) = term.change(|state| {
             let (run, is_barred) =
@@ -192,7 +209,7 @@ impl<D: Driver> Initiator<'_, D> {
         if output.is_empty() && rewrites.is_empty() {
             return if self.awaits_reader { self.show_or_keep(false).await } else { Ok(()) };
         } else if !is_barred {
-            term.bar(HAS_LOOKED)?;
+            term.bar(what)?;
         }
         Arc::make_mut(&mut manifest.rewrites).extend(rewrites);
         self.show_unsaved(output, false).await

@@ -6,8 +6,9 @@
 //! attempt begins, so nobody is sent the difference from a share that it no longer has.
 
 use super::Initiator;
-use crate::restart::budget::would_spills_help;
+use crate::restart::budget::{machines_needed, would_spills_help};
 use crate::restart::{Driver, Order, Over, Peer, Remark, Report};
+use lockclock_memory::{PAGE_SIZE, PageMap};
 
 impl<D: Driver> Initiator<'_, D> {
     /// Takes reports that have each machine's size and room.
@@ -15,6 +16,15 @@ impl<D: Driver> Initiator<'_, D> {
         let machines = Vec::from_iter(reports.iter().map(|it| (it.size, it.room)));
         let may_spill = would_spills_help(&machines, self.allows_spills);
         self.allow_spills(may_spill && !self.term.rules().is_best_effort).await
+    }
+
+    /// Takes the answers to [`Order::Prepare`].
+    pub(super) fn count_machines(&mut self, reports: &[Report]) {
+        let (mut written, copies) = (PageMap::default(), self.term.rules().job.copies.into());
+        reports.iter().for_each(|report| written.add(report.written.blocks()));
+        let size = reports.iter().map(|it| it.size).sum::<u64>() / reports.len() as u64;
+        self.machines_needed =
+            machines_needed(size, copies, self.manifest.cost.bytes_kept, (written.len() * PAGE_SIZE) as u64);
     }
 
     async fn allow_spills(&mut self, is_so: bool) -> Result<(), Over> {

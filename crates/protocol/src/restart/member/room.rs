@@ -1,7 +1,7 @@
 //! What a member gives up when its machine has too little memory for its [budget](crate::restart::budget).
 
 use super::Member;
-use crate::restart::{Claim, Driver, Failure, Host, LocalCheckpoint, Over, Peer, Report, Shares};
+use crate::restart::{Claim, Driver, Failure, Host, LocalCheckpoint, Over, Peer, Report};
 use lockclock_memory::PageMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -61,7 +61,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         let empty = self.last.shares().iter().map(|(index, _)| (*index, Arc::default())).collect();
         self.last = LocalCheckpoint::new(self.last.checkpoint(), empty);
-        self.term.change(|state| state.shares = Shares::default())?;
+        // The parcels of a draft may be there too.
+        self.term.change(|state| state.shares.remove_all(self.last.checkpoint()))?;
         self.host.return_memory();
         self.concessions.has_dropped_shares = true;
         Ok(self.renew_claim()?)
@@ -78,7 +79,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     /// Whether a member still has one of those shares, if it has had that.
     pub(super) fn has_kept(&self, holder: Peer, index: usize) -> bool {
-        planted::bug!(ShedCopyTakenForBase => return true);
         !self.concessions.shedders.contains(&holder) || self.keeper_of(index) == holder
     }
 
