@@ -67,12 +67,12 @@ impl SteeringOptions {
             picture => picture.ok().map(|it| it.name).or(self.name.clone()),
         };
         let own = rustix::process::geteuid().as_raw();
-        let mut sockets = Vec::from_iter(socket::find_as(KIND, name.as_deref())?);
+        let mut sockets = socket::find_as(KIND, name.as_deref())?;
         sockets.retain(|it| socket::owner(it) == Some(own));
         if name.is_none() && sockets.len() > 1 {
             bail!("say which job, with --name");
         }
-        let mut stream = sockets.iter().find_map(|it| socket::connect_to_owner(it)).context(
+        let mut stream = socket::connect_to_own(&sockets).next().context(
             "that needs a job of your own with --on-failure restart, and the machine on which you have started it",
         )?;
         control::send(&stream, &request)?;

@@ -5,6 +5,7 @@
 mod attach;
 mod bookmark;
 mod changes;
+mod connection;
 
 use super::attachment::{self, Call};
 use super::input;
@@ -15,6 +16,7 @@ pub use attach::AttachOptions;
 use attach::Inheritance;
 use bookmark::Bookmark;
 use changes::{Changes, Wardens};
+use connection::Connection;
 use lockclock_launch::cluster::Role;
 use lockclock_launch::event::Interrupted;
 use lockclock_launch::nodes::console::{
@@ -31,11 +33,11 @@ use lockclock_launch::setting::Setting;
 use lockclock_launch::signals::{self, Scope};
 use lockclock_launch::status::picture::Picture;
 use lockclock_launch::status::socket;
-use lockclock_launch::stdin::{self, Appetite};
+use lockclock_launch::stdin;
 use lockclock_launch::steering::{self, Asker, Request};
 use lockclock_launch::stopwatch::Stopwatch;
 use lockclock_launch::surroundings::Surroundings;
-use lockclock_launch::terminal::say;
+use lockclock_launch::terminal::{Refused, say};
 use lockclock_launch::threads;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
@@ -56,6 +58,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{env, thread};
 use tracing::info;
@@ -66,6 +69,9 @@ pub const COMMAND: &str = "warden";
 const CLOSING_PATIENCE: Duration = Duration::from_millis(300);
 /// How long they get to leave once they are told to quit.
 const QUITTING_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a warden's errors may go on after its messages have ended, and the time between two looks at that.
+const DETACHED_PATIENCE: Duration = Duration::from_secs(10);
+const LOOK_GAP: Duration = Duration::from_millis(5);
 /// The longest that the loop sleeps.
 const TICK: Duration = Duration::from_millis(100);
 
@@ -110,6 +116,10 @@ struct Head<'a> {
     open: BTreeSet<u16>,
     /// The machines that the job has started without, each with whether it has answered since.
     absent: BTreeMap<u16, bool>,
+    /// Those of them that the wardens have yet to be told of.
+    unshunned: Vec<u16>,
+    /// Whether the job had an earlier head.
+    is_heir: bool,
     /// The machines that ran the job at its end.
     members: Vec<u16>,
     /// Those that have children of the program's and have yet to leave them, and what the others have left.
@@ -123,13 +133,15 @@ struct Head<'a> {
     bookmark: Option<Bookmark>,
     /// Whether an earlier head has not left its count.
     lacks_count: bool,
-    /// So many bytes may have been shown by both.
+    /// So many bytes may have been shown by both, and there they end.
     repeats: u64,
+    doubted: u64,
     /// The latest incarnation to have changed what was shown.
     last_rewriter: u32,
     is_adjourning: bool,
     /// The same with `--data`, but set even while the loop waits for the reader of the output.
     has_sigterm: Arc<AtomicBool>,
+    last_look_for_sigterm: Option<Instant>,
     /// That reader has been given up since.
     is_stalled: bool,
     /// Who wants a picture, and the warden that has been asked for it.
@@ -152,9 +164,23 @@ pub(crate) fn run(
     let (mut sequels, mut stashes) = (Vec::new(), Vec::new());
     let outcome = Head::start(setting, report, &sender, inheritance).and_then(|mut head| {
         let outcome = head.follow(&events);
-        head.dismiss(&events, outcome.is_ok());
-        (sequels, stashes) = (head.sequels, head.stashes);
-        outcome
+        let (may_run_on, is_replaced) = (head.dismiss(&events, outcome.is_ok()), head.is_replaced());
+        sequels = head.sequels;
+        let advice =
+            format!("if the job runs on, `lockclock attach --name {}` reaches it again", setting.name);
+        match (may_run_on, &outcome) {
+            (false, _) => stashes = head.stashes,
+            (true, Ok(None)) => {
+                return Ok(failure(format!("the connections to all machines are lost; {advice}")));
+            }
+            (true, _) if !is_replaced => say(advice),
+            (true, _) => {}
+        }
+        let remedy = match setting.data {
+            Some(_) => "run the same command with --resume to go on",
+            None => "its checkpoint is lost",
+        };
+        Ok(outcome?.unwrap_or_else(|| failure(format!("every machine is gone from the job; {remedy}"))))
     });
     let masters = if setting.cluster.role == Role::Head { ssh::masters_in_background() } else { Vec::new() };
     let spared = sequels.iter().flat_map(|it| it.processes.iter().copied()).chain(masters);
@@ -162,6 +188,10 @@ pub(crate) fn run(
     super::files::stash::remove(&stashes);
     sequels.into_iter().filter_map(|it| it.output).for_each(leftovers::leave_to_show);
     outcome
+}
+
+fn failure(reason: String) -> Outcome {
+    Outcome { ending: Ending::failed(reason), picture: None, has_left: false }
 }
 
 /// Has the loop hear of the SIGTERM by which a job with `--data` adjourns.
@@ -182,13 +212,6 @@ fn interrupt(events: &Sender<Event>, wardens: &Wardens, signal: i32) {
     }
 }
 
-/// Whether this command's own SIGTERM is about to follow.
-fn is_terminated(events: &Receiver<Event>) -> bool {
-    let start = Instant::now();
-    let next = || events.recv_timeout(CLOSING_PATIENCE.checked_sub(start.elapsed())?).ok();
-    std::iter::from_fn(next).any(|event| matches!(event, Event::Signal(SIGTERM)))
-}
-
 impl<'a> Head<'a> {
     fn start(
         setting: &'a Setting,
@@ -196,6 +219,10 @@ impl<'a> Head<'a> {
         events: &Sender<Event>,
         inheritance: Option<Inheritance>,
     ) -> anyhow::Result<Self> {
+        let has_sigterm = Arc::<AtomicBool>::default();
+        if setting.data.is_some() {
+            signal_hook::flag::register(SIGTERM, has_sigterm.clone())?;
+        }
         // Emulated machines' wardens answer `status` here themselves.
         if setting.cluster.role == Role::Head {
             let events = events.clone();
@@ -227,29 +254,27 @@ impl<'a> Head<'a> {
         for &machine in &machines {
             let login = logins::begin(machine, &setting.machine(machine).name);
             let surroundings = Some(&surroundings).filter(|_| !is_heir);
-            wardens.add(machine, start(setting, surroundings, machine, events.clone(), false, login)?);
-            changes.connected.insert(machine);
+            let (sender, connection) = start(setting, surroundings, machine, events.clone(), false, login)?;
+            wardens.add(machine, sender);
+            changes.connected.insert(machine, connection);
+        }
+        if is_heir {
+            changes.note_inherited(&machines);
         }
         // It is not known which of the others have been drained.
         all.filter(|it| !machines.contains(it)).for_each(|it| changes.note_dismissed(it));
         let (readers, signalled, interrupted) = (wardens.clone(), wardens.clone(), wardens.clone());
         let (pass_on, events) = (move |signal| signalled.tell_all(&Down::Signal(signal)), events.clone());
         signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, &interrupted, signal));
-        // A job that resumes must compare its input with the checkpoint's before the program can ask for any.
-        let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
         if !is_heir {
             input::read(
                 setting.ends.input.as_ref(),
-                if resumes { Appetite::Eager } else { Appetite::Sparing },
+                input::appetite(setting),
                 setting.data.is_some(),
                 move |offset, bytes, rest| {
                     readers.tell_all(&Down::Input(offset, bytes.to_vec().into(), rest))
                 },
             );
-        }
-        let has_sigterm = Arc::<AtomicBool>::default();
-        if setting.data.is_some() {
-            signal_hook::flag::register(SIGTERM, has_sigterm.clone())?;
         }
         let mut head = Self {
             setting,
@@ -263,6 +288,8 @@ impl<'a> Head<'a> {
             living: machines.clone(),
             open: machines,
             absent: BTreeMap::new(),
+            unshunned: Vec::new(),
+            is_heir,
             members: Vec::new(),
             parents: BTreeSet::new(),
             sequels: Vec::new(),
@@ -271,9 +298,11 @@ impl<'a> Head<'a> {
             bookmark,
             lacks_count: counts.is_none(),
             repeats: 0,
+            doubted: 0,
             last_rewriter: 0,
             is_adjourning: false,
             has_sigterm,
+            last_look_for_sigterm: None,
             is_stalled: false,
             query: None,
             end: None,
@@ -284,8 +313,8 @@ impl<'a> Head<'a> {
 
     /// An earlier head may have shown the output up to there.
     fn note_offered(&mut self, end: u64) {
-        if let bytes @ 1.. = end.saturating_sub(self.shown) {
-            self.repeats += bytes;
+        if let bytes @ 1.. = end.saturating_sub(self.shown.max(self.doubted)) {
+            (self.repeats, self.doubted) = (self.repeats + bytes, end);
             say(format_args!(
                 "the command that was lost may have shown the next {bytes} bytes of output already, so this will not end with 0"
             ));
@@ -299,9 +328,22 @@ impl<'a> Head<'a> {
         }
     }
 
-    /// Ends what is left of the job. Wardens over ssh would otherwise go on without this command. So they may if it has
-    /// `followed` the job, and has lost them.
-    fn dismiss(&mut self, events: &Receiver<Event>, followed: bool) {
+    /// Fails if another head has taken over while this one was paused. What has waited in its connections is that one's to show.
+    fn check_in_charge(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.is_replaced(), Refused("`lockclock attach` has taken this job over".into()));
+        Ok(())
+    }
+
+    fn is_replaced(&self) -> bool {
+        self.bookmark.as_ref().is_some_and(Bookmark::is_taken)
+    }
+
+    /// Ends what is left of the job. Wardens over ssh would otherwise go on without this command. Tells whether they may: if it has
+    /// `followed` the job and has lost them, or has failed to take the job over.
+    fn dismiss(&mut self, events: &Receiver<Event>, followed: bool) -> bool {
+        if self.is_replaced() || self.is_heir && !followed {
+            return true;
+        }
         if self.setting.is_remote && self.end.is_none() {
             let (is_lost, start) = (followed && self.living.is_empty(), Instant::now());
             self.wardens.tell_all(&Down::Quit);
@@ -314,27 +356,38 @@ impl<'a> Head<'a> {
                 }
             }
             if is_lost || 2 * self.living.len() > self.setting.job.machines.into() {
-                let name = &self.setting.name;
-                return say(format_args!(
-                    "if the job runs on, `lockclock attach --name {name}` reaches it again"
-                ));
+                return true;
             }
         }
         self.bookmark
             .iter()
             .for_each(|it| it.remove().unwrap_or_else(|error| info!("a bookmark stays: {error}")));
+        false
+    }
+
+    /// Whether this command's own SIGTERM has come, or is about to.
+    fn is_terminated(&mut self) -> bool {
+        // Many logins may fail at once.
+        if self.last_look_for_sigterm.is_none_or(|it| it.elapsed() > CLOSING_PATIENCE) {
+            thread::sleep(CLOSING_PATIENCE);
+            self.last_look_for_sigterm = Some(Instant::now());
+        }
+        self.has_sigterm.load(Relaxed)
     }
 
     fn host(&self, machine: u16) -> &str {
         &self.setting.machine(machine).name
     }
 
-    fn follow(&mut self, events: &Receiver<Event>) -> anyhow::Result<Outcome> {
+    /// Gives nothing if it has lost all wardens before the job's end.
+    fn follow(&mut self, events: &Receiver<Event>) -> anyhow::Result<Option<Outcome>> {
         let mut quiet = Stopwatch::start();
         while !self.open.is_subset(&self.changes.newcomers) && !self.is_out_of_patience(quiet.elapsed())? {
             let event = events.recv_timeout(TICK).ok();
-            if let Some(Event::Closed(machine)) = event {
-                self.changes.note_closed(machine);
+            match event {
+                Some(Event::Closed(machine)) => self.changes.note_closed(machine),
+                Some(Event::Up(machine, _)) => self.changes.note_heard(machine),
+                _ => {}
             }
             let is_progress = match &event {
                 Some(Event::Up(machine, _)) if self.end.is_none() => {
@@ -345,11 +398,13 @@ impl<'a> Head<'a> {
                 Some(_) => true,
             };
             if let Some(event) = event
-                && let Some(signal) = self.handle(event, events)?
+                && let Some(signal) = self.handle(event)?
             {
-                return Ok(Outcome::interrupted(Interrupted(signal)));
+                return Ok(Some(Outcome::interrupted(Interrupted(signal))));
             }
+            self.shun_absent();
             self.try_lost_machines();
+            self.fetch_old_input();
             self.take_up_deferred();
             if is_progress || WRITERS.load(Relaxed) > 0 {
                 quiet = Stopwatch::start();
@@ -358,19 +413,15 @@ impl<'a> Head<'a> {
                 self.ask_next();
             }
         }
-        let remedy = match self.setting.data {
-            Some(_) => "run the same command with --resume to go on",
-            None => "its checkpoint is lost",
-        };
-        let ending = Ending::failed(format!("every machine is gone from the job; {remedy}"));
-        let Some(end) = &mut self.end else { return Ok(Outcome { ending, picture: None, has_left: false }) };
+        self.check_in_charge()?;
+        let Some(end) = &mut self.end else { return Ok(None) };
         let ending = match self.repeats {
             bytes @ 1.. if end.ending.status == 0 => Ending::failed(format!(
                 "the program has ended with 0, but up to {bytes} bytes of its output may have come twice"
             )),
             _ => end.ending.clone(),
         };
-        Ok(Outcome { ending, picture: end.picture.take(), has_left: false })
+        Ok(Some(Outcome { ending, picture: end.picture.take(), has_left: false }))
     }
 
     /// Whether to wait no longer for wardens to leave, when nothing has moved for so long.
@@ -415,9 +466,19 @@ impl<'a> Head<'a> {
             for machines in [&mut self.unheard, &mut self.living, &mut self.open] {
                 machines.remove(&machine);
             }
-            self.wardens.tell_all(&Down::Shun(machine));
+            self.unshunned.push(machine);
+            self.shun_absent();
         }
         may
+    }
+
+    /// An heir that turns out to reach too few machines must leave the job as it has found it.
+    fn shun_absent(&mut self) {
+        if !self.is_heir || self.unheard.is_empty() {
+            for machine in self.unshunned.drain(..).filter(|it| !self.living.contains(it)) {
+                self.wardens.tell_all(&Down::Shun(machine));
+            }
+        }
     }
 
     fn admit_if_late(&mut self, machine: u16) {
@@ -436,13 +497,14 @@ impl<'a> Head<'a> {
     }
 
     /// Gives the signal as if by which the job is to end at once, if any.
-    fn handle(&mut self, event: Event, events: &Receiver<Event>) -> anyhow::Result<Option<i32>> {
+    fn handle(&mut self, event: Event) -> anyhow::Result<Option<i32>> {
         match event {
             Event::Up(_, Up::Output(..)) if self.is_stalled => {}
             Event::Up(_, Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, self.shown);
                 if !rest.is_empty() {
                     self.mark(offset + bytes.len() as u64);
+                    self.check_in_charge()?;
                 }
                 let written = match self.setting.is_best_effort() {
                     true => nodes::backlog::write_or_keep(rest, drop),
@@ -466,7 +528,7 @@ impl<'a> Head<'a> {
                 if !rest.is_empty() {
                     self.mark(self.shown);
                 }
-                match if self.setting.data.is_some() && !rest.is_empty() { sync_output() } else { Ok(()) } {
+                match if self.setting.syncs_output() && !rest.is_empty() { sync_output() } else { Ok(()) } {
                     Ok(()) => self.wardens.tell_all(&Down::Shown(self.shown)),
                     Err(reason) => self.handle_end(Ending::failed(reason), None),
                 }
@@ -474,12 +536,14 @@ impl<'a> Head<'a> {
             Event::Up(_, Up::Offered(end)) if self.lacks_count => self.note_offered(end),
             Event::Up(_, Up::Offered(_)) => {}
             Event::Up(_, Up::Unheld(bytes)) => {
+                self.check_in_charge()?;
                 return Ok((!write_output(&bytes) && !outlives_reader()).then_some(SIGPIPE));
             }
             // An initiator that has been replaced must not undo its successor's.
             Event::Up(_, Up::Rewrite(number, _)) if number < self.last_rewriter => {}
             Event::Up(_, Up::Rewrite(number, rewrite)) => {
-                match nodes::rewrites::commit(&rewrite, self.setting.data.is_some()) {
+                self.check_in_charge()?;
+                match nodes::rewrites::commit(&rewrite, self.setting.syncs_output()) {
                     Ok(()) => {
                         self.last_rewriter = number;
                         self.wardens.tell_all(&Down::Rewritten(number));
@@ -491,6 +555,10 @@ impl<'a> Head<'a> {
             Event::Up(machine, Up::Stage(_, signals::Stage::Running)) => self.changes.note_member(machine),
             Event::Up(_, Up::Beat | Up::Stage(..) | Up::Errors(_)) => {}
             Event::Up(machine, Up::Leaving) => _ = self.changes.leaving.insert(machine),
+            Event::Up(_, Up::Runs(number, members)) => self.changes.note_running(number, members),
+            Event::Up(machine, Up::Input(offset, bytes, rest)) => {
+                self.pass_old_input(machine, offset, bytes, rest)
+            }
             Event::Up(_, Up::InputUsed(bytes)) => stdin::note_used(bytes),
             Event::Up(machine, Up::WantsInput(offset)) => {
                 let wardens = self.wardens.clone();
@@ -522,7 +590,7 @@ impl<'a> Head<'a> {
             }
             Event::Closed(machine) if self.unheard.contains(&machine) && self.end.is_none() => {
                 // A signal for every process may end a warden that has only just been started.
-                if self.is_adjourning || self.setting.data.is_some() && is_terminated(events) {
+                if self.is_adjourning || self.setting.data.is_some() && self.is_terminated() {
                     return Ok(Some(SIGTERM));
                 }
                 if !self.start_without(machine) {
@@ -587,7 +655,7 @@ fn start(
     events: Sender<Event>,
     is_quiet: bool,
     login: Option<Login>,
-) -> anyhow::Result<Sender<Down>> {
+) -> anyhow::Result<(Sender<Down>, Connection)> {
     let mut child =
         spawn(setting, machine, if surroundings.is_some() { COMMAND } else { attachment::COMMAND })?;
     let pid = Pid::from_child(&child);
@@ -595,7 +663,8 @@ fn start(
     let is_muted = Arc::new(AtomicBool::new(is_quiet));
     let errors = child.stderr.take().zip(Some(is_muted.clone()));
     let errors = errors.map(|(stderr, is_muted)| threads::spawn(move || show_errors(stderr, &is_muted)));
-    let mut own = setting.clone();
+    let connection = Connection::new(child);
+    let (mut own, child) = (setting.clone(), connection.clone());
     own.cluster.role = Role::Member(machine);
     let start = surroundings.map(|it| Start { setting: own, surroundings: it.clone() });
     let call = Call { name: setting.name.clone(), job: Some(setting.id()), machine: Some(machine) };
@@ -616,10 +685,11 @@ fn start(
         }
     });
     threads::spawn(move || {
-        let mut farewell = None;
+        let (mut farewell, mut has_spoken) = (None, false);
         let said = ssh::messages(&mut stdout);
         drop(login);
         for up in said {
+            has_spoken = true;
             is_muted.store(false, Relaxed);
             if let Up::Left(last) = up {
                 farewell = Some(last);
@@ -635,17 +705,35 @@ fn start(
             }
             events.send(Event::Up(machine, up))?;
         }
+        let may_be_detached = has_spoken && farewell.is_none();
         events.send(farewell.map_or(Event::Gone(machine), |Farewell { processes, has_output }| {
             let processes = processes.into_iter().filter_map(Pid::from_raw).chain([pid]).collect();
             Event::Left(machine, Sequel { processes, output: has_output.then_some(stdout) })
         }))?;
-        errors.into_iter().for_each(|errors| errors.join().expect("a panic aborts"));
+        errors.into_iter().for_each(|errors| await_errors(errors, may_be_detached.then_some(&child)));
         let outcome = events.send(Event::Closed(machine));
-        // A long job may start many. The command's end may have reaped it already.
-        let _status = child.wait();
+        child.reap();
         outcome
     });
-    Ok(sender)
+    Ok((sender, connection))
+}
+
+/// Waits until a warden whose messages have ended has no more errors to show. One that has given this command up runs on, and
+/// so keeps its `connection` open.
+fn await_errors(errors: JoinHandle<()>, connection: Option<&Connection>) {
+    if let Some(connection) = connection {
+        let mut quiet = Stopwatch::start();
+        while !errors.is_finished() && quiet.elapsed() < DETACHED_PATIENCE {
+            thread::sleep(LOOK_GAP);
+            if WRITERS.load(Relaxed) > 0 {
+                quiet = Stopwatch::start();
+            }
+        }
+        if !errors.is_finished() {
+            connection.hang_up();
+        }
+    }
+    errors.join().expect("a panic aborts");
 }
 
 fn write_errors(bytes: &[u8]) {

@@ -39,6 +39,8 @@ pub struct Warden {
     pub me: Peer,
     /// Names the running kernel.
     kernel: u64,
+    /// As in [`Rules::builds`](restart::Rules::builds).
+    builds: [u8; 32],
     pub network: Network,
     pub streams: Streams,
     pub report: Reporter,
@@ -164,6 +166,7 @@ impl Warden {
         });
         let changed = Condvar::new();
         Self {
+            builds: super::label::Label::of(&setting).builds(),
             setting,
             me,
             kernel: key_of(&std::fs::read("/proc/sys/kernel/random/boot_id").ok()),
@@ -409,7 +412,7 @@ impl Driver for Term {
             every: setting.checkpoints.and_then(|it| it.every),
             is_best_effort: setting.is_best_effort(),
             has_data: self.warden.folder.is_some(),
-            builds: self.warden.folder.as_ref().map(|folder| folder.label.builds()),
+            builds: Some(self.warden.builds),
             kernel: self.warden.kernel,
             is_resuming: setting.data.as_ref().is_some_and(|data| data.resume),
             wishes: Wishes {
@@ -536,6 +539,10 @@ impl Driver for Term {
         if self.warden.streams == Streams::Own {
             showing::show(self, offset, output);
         } else if !self.warden.lock().logic.outlet.is_cut() {
+            let doubt = self.warden.lock().logic.outlet.offered_by_lost();
+            if offset < doubt {
+                tell(&Up::Offered(doubt));
+            }
             let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
             pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
@@ -544,7 +551,7 @@ impl Driver for Term {
     fn rewrite(&self, all: &[restart::Rewrite]) -> Result<(), Over> {
         rewrites::in_pieces(all).try_for_each(|rewrite| {
             if self.warden.streams == Streams::Own {
-                return rewrites::commit(&rewrite, self.warden.folder.is_some())
+                return rewrites::commit(&rewrite, self.warden.setting.syncs_output())
                     .map_err(|why| self.stop(why));
             }
             loop {

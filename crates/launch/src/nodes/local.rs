@@ -357,13 +357,12 @@ fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std
 }
 
 fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, audience: &dyn Sink) {
-    let shortages = shortage::kills();
-    let was_short = || shortage::kills() > shortages;
+    shortage::watch();
     tags.add(node.id(), None);
     for notice in control::messages(connection) {
         match notice {
             Notice::Started { worker, pid } => tags.add(pid, Some(worker)),
-            Notice::Exited { exit: Exit::Signal(SIGKILL), died: true, .. } if was_short() => {
+            Notice::Exited { exit: Exit::Signal(SIGKILL), died: true, .. } if shortage::has_struck() => {
                 let trouble = format!("the machine ran out of memory ({})", shortage::REMEDY);
                 audience.hear(slot, News::Notice(Notice::Trouble(trouble)));
             }
@@ -372,7 +371,7 @@ fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, aud
         audience.hear(slot, News::Notice(notice));
     }
     if let Ok(status) = node.wait() {
-        audience.hear(slot, News::Gone(describe(status, was_short())));
+        audience.hear(slot, News::Gone(describe(status, shortage::has_struck())));
     }
 }
 

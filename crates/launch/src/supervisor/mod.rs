@@ -28,7 +28,7 @@ use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use lockclock_sys::user_signal::{ENDING, UserSignal};
 use signal_hook::consts::SIGKILL;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
@@ -86,6 +86,8 @@ pub struct Supervisor<'a> {
     admitted: BTreeSet<NodeId>,
     /// Whether a node has said that the first worker runs. That one's output may come sooner.
     has_first_started: bool,
+    /// Where each rank has started.
+    ranks_slots: BTreeMap<WorkerId, Slot>,
     /// Workers that the job has gone on without.
     dead: BTreeSet<WorkerId>,
     /// With the time since, less that for which the nodes could not be heard.
@@ -128,6 +130,7 @@ impl<'a> Supervisor<'a> {
             dropped: BTreeSet::new(),
             admitted: BTreeSet::new(),
             has_first_started: false,
+            ranks_slots: BTreeMap::new(),
             dead: BTreeSet::new(),
             ending: None,
             unflushed: None,
@@ -297,7 +300,13 @@ impl<'a> Supervisor<'a> {
 
     /// A job that has ended well has failed if some machine's last output cannot be had.
     fn unless_cut_short(&mut self, ending: Ending) -> Ending {
-        match if self.hurried { None } else { self.nodes.close(&self.lost) } {
+        let mut silent = self.lost.clone();
+        // Once it is known where every rank has run, the other nodes can have had no output.
+        if self.setting.job.mode == Mode::Ranks(self.ranks_slots.len() as u32) {
+            let busy = BTreeSet::from_iter(self.ranks_slots.values().copied());
+            silent.extend((0..self.setting.job.slots()).map(Slot).filter(|it| !busy.contains(it)));
+        }
+        match if self.hurried { None } else { self.nodes.close(&silent) } {
             Some(slot) if ending.status == 0 => Ending::failed(format!(
                 "the ssh connection to {} was lost as the job ended, so output may be missing",
                 self.setting.host(slot)
@@ -318,7 +327,9 @@ impl<'a> Supervisor<'a> {
             && (self.dismissals.is_dismissed()
                 || diagnosis::others_go_on(self.setting, self.summarizer.addresses()));
         let reason = match self.setting.cluster.role {
-            Role::Member(_) => "this machine has left the job; run the same command again to rejoin it",
+            Role::Member(_) => {
+                "this machine has left the job; run the same command with --rejoin to bring it back"
+            }
             Role::Task(_) => "this machine has left the job",
             Role::Emulating | Role::Head => "every node is gone, and the job's memory is lost with them",
         };
@@ -377,6 +388,9 @@ impl<'a> Supervisor<'a> {
         match notice {
             Notice::Started { worker, .. } => {
                 self.has_first_started |= worker == WorkerId(0);
+                if matches!(self.setting.job.mode, Mode::Ranks(_)) {
+                    self.ranks_slots.insert(worker, slot);
+                }
                 self.survey.at(slot).workers.insert(worker);
             }
             Notice::Exited { worker, exit, died } => {

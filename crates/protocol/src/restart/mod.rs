@@ -10,7 +10,7 @@
 //! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
 //! An attempt stays within each machine's `budget`, and is open to `interruption`.
 //! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
-//! `input`, and output that has not been shown.
+//! `input`, and output that has not been shown. The log tells what must still be there (`inventory`), and what was read before it was changed (`precedence`).
 //!
 //! The initiator and the member are long sequences of steps, so they are written as `async` functions, of which the
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
@@ -29,6 +29,7 @@ mod election;
 mod initiator;
 mod input;
 mod interruption;
+mod inventory;
 mod lapses;
 mod local_checkpoint;
 mod member;
@@ -37,6 +38,7 @@ mod outlet;
 mod output_file;
 mod packed;
 mod past;
+mod precedence;
 mod premises;
 mod ranking;
 mod reach;
@@ -71,12 +73,14 @@ pub use driver::{
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
 pub use interruption::Cancellation;
+pub use inventory::{Inventory, KeptFile};
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
 pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
 pub use outlet::{Outlet, Showing};
 pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};
+pub use precedence::{FirstChange, first_changes};
 pub use premises::Premises;
 pub use ranking::Ranking;
 pub use reach::Reach;
@@ -92,4 +96,4 @@ pub use undo::{
     Attempt, Birth, Copies, Draw, Length, Lengths, Lock, OldBytes, Place, Process, Reading, Record, Seen,
     Taking, Traits, UndoLog, Version, Was, Wing,
 };
-pub use undo::{ChildsDeed, Trace};
+pub use undo::{ChildsDeed, RAN_A_CHILD, Trace};

@@ -317,6 +317,13 @@ impl State {
         self.shares.get(id).is_some()
     }
 
+    /// Notes that this warden's head has gone. A checkpoint that has only been proposed here may have been committed.
+    pub fn lose_reader(&mut self) {
+        let manifests = self.heritage.iter().map(|it| &it.manifest).chain(&self.run.proposal);
+        let due = manifests.map(|it| it.output_offset + it.due_output().len() as u64).max();
+        self.outlet.lose_reader(due.unwrap_or(0));
+    }
+
     pub(super) fn owes_output(&self) -> bool {
         self.heritage.as_ref().is_some_and(|it| it.manifest.footprint.owes_output())
     }

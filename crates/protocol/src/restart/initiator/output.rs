@@ -99,18 +99,20 @@ impl<D: Driver> Initiator<'_, D> {
         term.change(|state| state.agreement.note_shown(from))
     }
 
-    /// Without a head, an initiator that was lost may have shown more than it had told of. Then the job stops if it can be resumed,
-    /// and otherwise shows that again, and will not end with 0.
+    /// An initiator that was lost may have shown more than it had told of. A head knows how much, unless it is a new one. Without
+    /// any, the job stops if it can be resumed, and otherwise shows that again, and will not end with 0.
     pub(super) fn settle_lost_output(&self) -> Result<(), Over> {
         let (term, rules, incarnation) = (self.term, self.term.rules(), self.term.incarnation());
         let (shown, rest) = self.unconfirmed()?;
         let since = term.change(|state| state.outlet.leads_since)?;
         let has_led_all = since.is_some_and(|it| it <= self.manifest.id.incarnation);
-        if rest.is_empty() || rules.has_head || !incarnation.has_lost() || has_led_all {
+        if rest.is_empty() || !incarnation.has_lost() || has_led_all {
             return Ok(());
         }
         let bytes = rest.len() as u64;
-        if rules.has_data {
+        if rules.has_head {
+            return term.change(|state| state.outlet.succeed_lost(shown + bytes));
+        } else if rules.has_data {
             return Err(term.stop(format!(
                 "a lost machine may have shown the {bytes} bytes of output after the first {shown}, so the job stops at checkpoint {}; \
                  go on with --resume, and say by --print-from how many bytes the reader has",
