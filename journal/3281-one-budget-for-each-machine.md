@@ -33,6 +33,9 @@ Peaks are of the fullest machine. All but the last column are single runs.
 
 - **Holding faults was not enough.** The node makes up to 48 MB ready ahead of each worker, on another thread, and that went on during the hold. It no longer does so on a machine that is short. The cancelled attempt's memory also stayed for a second, while the order to abandon it waited behind pieces. A member now frees it as it fails.
 - **Shedding on demand was not enough.** A lost machine's threads and pages are spread apart. When the thread fetched its field, a node grew by 45 MB within a tenth of a second, which no margin of a small machine covers. So the plan leaves a fifteenth for the nodes and workers, and twice the size of each share that has moved.
+- **The quarter had hidden that `stop`'s margin is too small to spill in, on a small machine.** With the default now at that margin, a `main` that filled 1.9 GB on machines of 1.5 GB was killed, as it was under `stop` in 0.5.0. A node grows by about 45 MB as it begins to spill, and by three times what is on its way, where the margin had 48 MB above the fatal level.
+  So the window now shrinks with the margin, and while `main` has no threads its node begins 128 MB above that level. To begin so early in every job would have made equally full machines spill, which finish today. Machines of over 4 GB are not affected.
+- **The simulator found a wrong byte** before this was delivered. A checkpoint that was dropped between a draft and its cut took the draft's parcels with it. That bug is now planted.
 - **The running size is not measured,** as had been planned. What the nodes held before the failure includes their copies, which in a large job is the whole machine, so no second copy would ever be restored.
 
 ## What is left

@@ -28,7 +28,11 @@ const TRIFLING_SHARE: u64 = 64;
 /// margin has above the fatal level, and a node whose spills keep pace may be so far into that.
 const SPILLING_FACTOR: u64 = 4;
 const SPILLING_LAG: u64 = SPILLING_FACTOR * (32 << 20);
-const LEAST_WINDOW: u64 = 1 << 20;
+const LEAST_WINDOW: u64 = 2 << 20;
+/// What a node takes besides as it begins to spill, for its buffers. With what a fast worker fills meanwhile, that is more than a small
+/// machine's margin has.
+const SPILLING_BUFFERS: u64 = 48 << 20;
+const SPILLING_HEADROOM: u64 = 128 << 20;
 
 /// What a warden asks of its machine's memory. The default is that of a job without checkpoints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -121,10 +125,15 @@ impl Ledger {
     pub fn lack(&self, claim: Claim, holds: bool) -> Lack {
         let pages = |level: u64, free: u64| level.saturating_sub(free) as usize / PAGE_SIZE;
         let wanted = pages(self.goal(claim), self.free);
-        let window = Some(pages(LEAST_WINDOW.max((self.margin() - self.fatal()) / SPILLING_FACTOR), 0));
-        planted::bug!(SpillsForCheckpoints => return Lack { wanted, needed: wanted, holds, window });
-        let needed = pages(self.margin(), self.free.saturating_add(self.yielded_first(claim)));
-        Lack { wanted, needed: if claim.may_spill { wanted } else { needed }, holds, window }
+        let for_spills = (self.margin() - self.fatal()).saturating_sub(SPILLING_BUFFERS);
+        let window = Some(pages(LEAST_WINDOW.max(for_spills / SPILLING_FACTOR), 0));
+        let programs = self.free.saturating_add(self.yielded_first(claim));
+        let may_spill = claim.may_spill;
+        planted::bug!(SpillsForCheckpoints => let may_spill = true);
+        let needed = if may_spill { wanted } else { pages(self.margin(), programs) };
+        let early = (self.fatal() + SPILLING_HEADROOM).min(self.size / CHECKPOINTS_SHARE);
+        let advisable = needed.max(pages(self.keep_free.unwrap_or(early), programs));
+        Lack { wanted, needed, advisable, holds, window }
     }
 }
 
@@ -194,7 +203,9 @@ mod tests {
     #[test]
     fn spills_on_their_way_do_not_fill_a_small_machine() {
         let small = Ledger { size: 1536 * MB, ..ledger(90, 0) };
-        assert_eq!(small.lack(Claim::default(), false).window, Some(12 * 256));
+        assert_eq!(small.lack(Claim::default(), false).window, Some(2 * 256));
+        assert_eq!(small.lack(Claim::default(), false).advisable, 86 * 256);
+        assert_eq!(ledger(1001, 0).lack(Claim::default(), false).advisable, 0);
     }
 
     #[test]

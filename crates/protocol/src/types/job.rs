@@ -80,6 +80,8 @@ pub struct Lack {
     pub wanted: usize,
     /// Those of them that are spilled if need be.
     pub needed: usize,
+    /// As many or more, for a small machine: they are spilled while `main` has no threads, and so the other machines are empty.
+    pub advisable: usize,
     /// Whether first touches must wait, since the warden is about to make room.
     pub holds: bool,
     /// The most spilled pages that it has room for on their way, if it has said.

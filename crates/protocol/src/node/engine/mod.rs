@@ -175,6 +175,9 @@ impl Engine {
 
     /// Has a job that has just been formed go on with the threads of a checkpoint.
     pub fn reinstate(&mut self, roster: Roster) {
+        if roster.living().count() > 1 {
+            self.agent.pages.note_threads();
+        }
         if self.cx.is_primary(ShardId::REGISTRY) {
             self.cx.ask_registry(Ask::Reinstate(roster));
         }

@@ -50,12 +50,16 @@ pub(super) struct Cache {
     /// As in [`Lack`].
     holds: bool,
     window: Option<usize>,
+    /// Whether the machine is within the room that spills take.
+    is_tight: bool,
+    /// Whether the program is known to have started a thread.
+    has_threads: bool,
 }
 
 impl Cache {
     /// A thread is being started. Spreading goes on once none has been between two looks.
     pub fn note_spawn(&mut self) {
-        self.resting = 2;
+        (self.resting, self.has_threads) = (2, true);
     }
 
     /// Whether the queue has more than it should. Its newest blocks stay, since workers may still be filling them.
@@ -137,7 +141,10 @@ impl PageUser {
     }
 
     /// The machine would like so much back, whatever it wanted before. Workers that have been held become watchers that may go on.
-    pub fn handle_lack(&mut self, Lack { wanted, needed, holds, window }: Lack, cx: &mut Context) {
+    pub fn handle_lack(&mut self, lack: Lack, runs_main: bool, cx: &mut Context) {
+        let Lack { wanted, needed, advisable, holds, window } = lack;
+        self.cache.is_tight = advisable > needed;
+        let needed = if runs_main && !self.cache.has_threads { advisable.max(needed) } else { needed };
         (self.cache.shortage, self.cache.dispensable) = (wanted.max(needed), wanted.saturating_sub(needed));
         (self.cache.window, self.cache.resting) = (window, self.cache.resting.saturating_sub(1));
         if std::mem::replace(&mut self.cache.holds, holds) {
@@ -216,7 +223,7 @@ impl PageUser {
 
     /// Whether memory may be made ready ahead of a worker. That takes tens of megabytes for each, which no hold could stop.
     pub(super) fn may_look_ahead(&self, cx: &Context) -> bool {
-        self.cache.dispensable == 0 || self.cache.is_spreading(cx)
+        !self.cache.is_tight && (self.cache.dispensable == 0 || self.cache.is_spreading(cx))
     }
 
     /// Whether a worker must wait for a page that would take memory, until the warden has made room.
@@ -297,6 +304,11 @@ impl PageUser {
         self.cache.departed.add([(block, owned)]);
         self.surrender(block, owned, cached.writers(), cx);
         self.evict(block, cx);
+    }
+
+    /// The job goes on from a checkpoint that has threads.
+    pub fn note_threads(&mut self) {
+        self.cache.has_threads = true;
     }
 
     pub fn take_spilled(&mut self) -> PageMap {
