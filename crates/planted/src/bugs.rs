@@ -128,6 +128,10 @@ pub enum Bug {
     NodesWritesUnnamed,
     /// Nor where another worker of its node has.
     NeighboursStoresUnnamed,
+    /// A hand-over holds back nothing that has been written since the section's last one.
+    LaterWriteNotHeldBack,
+    /// A release does not say that the bytes which it saves are no longer held back.
+    ShrunkPageStaysHeldBack,
     /// A window lacks what the worker's open sections have stored there.
     WindowLacksOwnBytes,
     /// A window stays open through an acquire that the node has answered.
@@ -246,6 +250,12 @@ pub enum Bug {
     CutSectionResumed,
     /// A job resumes a killed one from a folder that has been put back, though no other can vouch for it.
     CopiedFolderTrusted,
+    /// A resume does not count the missing disks of machines that the last known run had lost.
+    DisksOutsideTheViewUncounted,
+    /// A job starts afresh beside a used folder that is not its own machine's.
+    OnlyOwnFolderForbidsAStart,
+    /// It does so although a machine has not answered.
+    UnheardDiskTakenForEmpty,
     /// The old bytes are stamped anew before a store over such bytes is made, so a death in between leaves them the latest.
     StampedBeforeOverwritten,
     /// Such a store is left to be found by comparing, which misses the values that were there.

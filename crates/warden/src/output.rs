@@ -1,13 +1,16 @@
 //! The file that takes the job's output: it has what a worker is about to look for, and a job that resumes has lost none of it.
 
+use super::folder::Folder;
 use super::keepers::{lacks, own_file};
 use super::logging::record;
-use super::run::Phase;
+use super::run::{Measured, Phase};
 use super::state::Term;
 use super::streams::Streams;
 use lockclock_launch::terminal::say;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Destination, Driver, Gathering, Heritage, Manifest, Over, Record};
+use lockclock_protocol::restart::{
+    CheckpointId, Destination, Driver, Gathering, Heritage, Manifest, Over, Record, unshown,
+};
 use lockclock_sys::descriptor::send_file;
 use lockclock_sys::warden::{self, Extent, Occasion, ToWorker, encode};
 use rustix::fs::{OFlags, fcntl_getfl, fstat, tell};
@@ -68,6 +71,7 @@ pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Ov
     if gather(term, worker, Occasion::Look)?.is_none() {
         return answer(ToWorker::Gathered(None));
     }
+    term.with(|state| state.run.nodes.measured = None)?;
     record(term, |_| {
         vec![Record::Irreversible("did more than append to the file that takes its output".into())]
     })?;
@@ -77,15 +81,33 @@ pub fn lend(term: &Term, worker: WorkerId, socket: &UnixStream) -> Result<(), Ov
 
 /// Tells a worker what it would find in that file if it were lent. Nothing is shown for that, so the job can still go back.
 pub fn measure(term: &Term, worker: WorkerId) -> Result<ToWorker, Over> {
-    let Some(file) = file_to_lend(term) else { return Ok(ToWorker::Gathered(Some(0))) };
-    let look = |occasion| {
-        let Some(held) = gather(term, worker, occasion)? else { return Ok(ToWorker::Gathered(None)) };
-        Ok(extent_with(file, held).map_or(ToWorker::Gathered(Some(0)), ToWorker::Measured))
-    };
-    let answer = look(Occasion::Measure)?;
-    // Output flows while the job is barred, so what was counted as held may have been in the file too.
-    let is_barred = term.with(|it| it.logic.heritage.iter().any(|it| it.undo.irreversible().is_some()))?;
-    if is_barred && matches!(answer, ToWorker::Measured(_)) { look(Occasion::Look) } else { Ok(answer) }
+    let (refusal, again) = (ToWorker::Gathered(Some(0)), ToWorker::Gathered(None));
+    let Some(file) = file_to_lend(term) else { return Ok(refusal) };
+    let (spool, last) =
+        term.with(|state| (state.run.nodes.spool.clone(), state.run.nodes.measured.take()))?;
+    let sight = || Some((extent_with(file, 0).ok()?, fstat(spool.as_ref()?).ok()?.st_size as u64));
+    let is_barred = || term.with(|it| it.logic.heritage.iter().any(|it| it.undo.irreversible().is_some()));
+    // A round of the wardens is needless while the file stays as it was, and all that is held comes by way of this spool.
+    let before = sight().filter(|_| !term.warden.setting.ends.is_one_place);
+    let known = before.zip(last).filter(|((now, _), last)| *now == last.file);
+    let held =
+        match known.and_then(|((_, spooled), last)| Some(last.held + spooled.checked_sub(last.spooled)?)) {
+            Some(held) => Some(held),
+            None => gather(term, worker, Occasion::Measure)?,
+        };
+    let Some(held) = held else { return Ok(again) };
+    let Ok(extent) = extent_with(file, held) else { return Ok(refusal) };
+    let is_steady = sight() == before;
+    // Output flows while the job is barred, and after a commit. What was counted as held may then be in the file too.
+    if is_barred()? {
+        let Some(held) = gather(term, worker, Occasion::Look)? else { return Ok(again) };
+        return Ok(extent_with(file, held).map_or(refusal, ToWorker::Measured));
+    } else if known.is_some() && !is_steady {
+        return Ok(again);
+    }
+    let measured = before.filter(|_| is_steady).map(|(file, spooled)| Measured { held, file, spooled });
+    term.with(|state| state.run.nodes.measured = measured)?;
+    Ok(ToWorker::Measured(extent))
 }
 
 fn extent_with(file: BorrowedFd, held: u64) -> rustix::io::Result<Extent> {
@@ -95,14 +117,25 @@ fn extent_with(file: BorrowedFd, held: u64) -> rustix::io::Result<Extent> {
     Ok(Extent { offset, length: if held > 0 { length.max(offset) } else { length } })
 }
 
-/// For a job that resumes: fails if its output would go on in a file that has lost what came before.
+/// The file in which this command's output would go on, if that has lost what came before.
+pub fn lost_file(term: &Term, heritage: &Heritage) -> Option<OsString> {
+    let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage))
+}
+
+/// For a job that resumes: fails if there is such a file, or if that has more than a backup of `--data` knows of.
 pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
     let shown = term.warden.with(|it| it.logic.agreement.shown()).max(heritage.manifest.output_offset);
+    // Whatever has been shown is of an earlier run, which had ended.
+    if heritage.manifest.id == CheckpointId::default() {
+        term.warden.folder.iter().for_each(|it| it.search().earlier = Default::default());
+        return Ok(());
+    }
     // The file was measured when the command began, so it says nothing of what the job has shown since.
     if term.warden.with(|it| it.has_been_spare || it.logic.shown_at_first.is_some()) {
         return Ok(());
     }
-    if let Some(name) = cut_file(term, &heritage.manifest, shown).or_else(|| cut_keeper(term, heritage)) {
+    if let Some(name) = lost_file(term, heritage) {
         if !is_rotated(term, &heritage.manifest, &name, shown) {
             return Err(format!(
                 "{} had the job's output so far, and has been emptied or cut; put it back, or do without it and set {}=1. \
@@ -112,6 +145,17 @@ pub fn check_file(term: &Term, heritage: &Heritage) -> Result<(), String> {
             ));
         }
         term.warden.folder.iter().for_each(|it| it.search().forgive());
+    }
+    let manifest = &heritage.manifest;
+    let unconfirmed = unshown(&manifest.output, manifest.output_offset, shown).len() as u64;
+    let outgrown = |it: &Folder| it.search().outgrown(&term.warden.setting, shown, unconfirmed);
+    if let Some(name) = term.warden.folder.as_ref().and_then(outgrown) {
+        return Err(format!(
+            "--data is a copy, and {} has grown since that was made, so output could come twice; put that file back as it was \
+             then, or set {}=1",
+            name.display(),
+            super::files::TRUST_VARIABLE
+        ));
     }
     term.warden.with(|it| it.logic.shown_at_first = Some(shown));
     if shown > 0 && term.me().machine == 0 && term.rules().is_output_hidden() {

@@ -9,7 +9,7 @@ use lockclock_launch::nodes::spool::Spool;
 use lockclock_memory::PageMap;
 use lockclock_protocol::restart::{Census, Findings, Note, Past, Peer, Share};
 use lockclock_protocol::{Slot, WorkerId};
-use lockclock_sys::warden::{self, Preparation, Standing, Suspicion, ToWorker, encode};
+use lockclock_sys::warden::{self, Extent, Preparation, Standing, Suspicion, ToWorker, encode};
 use lockclock_sys::watcher::{Call, Listener};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -37,6 +37,10 @@ pub struct Run {
 /// How much sooner than a warden another process may get a SIGTERM that is for them all.
 pub const SIGNALLING_TIME: Duration = Duration::from_secs(2);
 
+/// How much sooner a script's own child may, if the script has then ended with 0 and without it. Whoever signals a job's processes
+/// takes microseconds for each.
+const SWEEPING_TIME: Duration = Duration::from_millis(100);
+
 /// When the program has last seen each kind of end, of a child, a pipe or a socket, since boot.
 #[derive(Clone, Default)]
 pub struct ChildFailures {
@@ -63,7 +67,8 @@ impl ChildFailures {
     /// The time until which a SIGTERM may be the cause of one: a SIGTERM `on_this_machine`, or else to the command alone.
     pub fn doubtful_until(&self, on_this_machine: bool) -> Duration {
         let end = |(&suspicion, &time): (&Suspicion, &Duration)| {
-            (on_this_machine || suspicion == Suspicion::Ended).then_some(time + SIGNALLING_TIME)
+            let lead = if suspicion == Suspicion::Weak { SWEEPING_TIME } else { SIGNALLING_TIME };
+            (on_this_machine || suspicion == Suspicion::Ended).then_some(time + lead)
         };
         let unseen =
             (on_this_machine && !self.heedless.is_empty()).then(|| warden::since_boot() + SIGNALLING_TIME);
@@ -82,8 +87,18 @@ pub struct NodeState {
     /// The head has made the last change to the output that it was asked for.
     pub is_rewritten: bool,
     pub spool: Option<Arc<Spool>>,
+    /// The last answer to a worker that has asked where the output stands.
+    pub measured: Option<Measured>,
     pub is_gone: bool,
     pub supervisor: Option<Sender<Event>>,
+}
+
+/// How much output was held, when its file and the spool were like this.
+#[derive(Clone, Copy)]
+pub struct Measured {
+    pub held: u64,
+    pub file: Extent,
+    pub spooled: u64,
 }
 
 /// What a worker is doing.

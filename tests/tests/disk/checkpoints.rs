@@ -526,10 +526,10 @@ fn a_running_jobs_folders_are_not_resumed() {
     let job = Stoppable::stopped("20");
     let running = job.start(&format!("--resume {NO_CHECKPOINTS}"));
     eventually("it to run", || job.sandbox.status()?["nodes"][0]["workers"][0].as_u64());
-    // Its folders stay as they are once it has logged that it polls its gate. Only that record lacks the gate's real name.
+    // Its folders stay as they are once it has logged that it polls its gate. Only that record and the checkpoint's premises lack the gate's real name.
     let polls = r#"count() { grep -aoF "$1" $log | wc -l; }
         for log in data/*/heritage; do echo $(($(count cluster/../go) - $(count "$(pwd -P)/go"))); done | sort -u"#;
-    eventually("it to poll", || (job.shell(polls) == "1\n").then_some(()));
+    eventually("it to poll", || (job.shell(polls) == "2\n").then_some(()));
     job.assert_refused("--resume", "in use by a running job");
     job.shell("touch go");
     running.finish().success();
@@ -746,6 +746,38 @@ fn a_used_folder_is_refused_under_whatever_number() {
     let job = Stoppable::stopped("20");
     job.shell("for old in 0 1 2; do mv data/machine-$old data/machine-1$old; mkdir -m 700 data/machine-$old; done; touch go");
     assert!(job.start("").finish().failure().contains("give --resume"));
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_read_is_not_replaced_though_one_machine_has_nothing() {
+    let job = Stoppable::stopped("20");
+    job.shell(
+        "cp -a data whole; for file in data/*/heritage data/*/share-*; do echo junk > $file; done; touch go",
+    );
+    job.assert_refused("--resume=if-any --nodes 4", "unreadable, lost or damaged");
+    job.shell("rm -r data; mv whole data");
+    job.assert_resumes("--nodes 4");
+}
+
+#[test]
+fn ranks_do_not_start_afresh_beside_checkpoints() {
+    let job = Stoppable::stopped("20");
+    for option in ["", "--resume", "--resume=if-any"] {
+        let finished = job.sandbox.run(&format!("run --ranks 1 --data data {option} -- ./stoppable 20"));
+        assert!(finished.failure().contains("resume it with --on-failure restart"));
+    }
+    assert_eq!(job.shell("ls data | grep -v machine- | wc -l"), "0\n");
+}
+
+#[test]
+fn a_backup_does_not_print_again_what_the_job_has_printed_since() {
+    let job = Stoppable::stopped("20");
+    job.shell("cp -a data backup; cp -a cluster files");
+    job.assert_resumes("");
+    job.shell("rm -r data; mv backup data; mv cluster/output later; rm -r cluster; cp -a files cluster; cp later cluster/output");
+    job.assert_refused("--resume", "output has grown since that was made");
+    job.shell("cp files/output cluster");
+    job.assert_resumes("");
 }
 
 #[test]

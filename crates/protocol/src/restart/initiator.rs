@@ -13,6 +13,7 @@ mod best_effort;
 mod draft;
 mod exposure;
 mod haste;
+mod opening;
 mod output;
 mod regroup;
 mod room;
@@ -49,6 +50,8 @@ const MOST_AT_RISK: Duration = Duration::from_secs(60);
 const LEAST_RUN_PER_PAUSE: u32 = 16;
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
+/// With `--data` that time begins again at each new record of the undo log, for so long in all.
+const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
@@ -130,11 +133,19 @@ fn unfinished(output: &[u8]) -> usize {
 fn longest_run(length: Duration, pause: Duration, is_whole: bool) -> Duration {
     // That checkpoint is as old as its attempt was long, and the next attempt may take a little longer.
     let in_time = MOST_AT_RISK.saturating_sub(2 * length + length / 4);
-    in_time.max(pause * LEAST_RUN_PER_PAUSE).max(if is_whole {
-        MIN_INTERVAL
-    } else {
-        length.max(MIN_INTERVAL)
-    })
+    let least = if is_whole { MIN_INTERVAL } else { length.max(MIN_INTERVAL) };
+    in_time.max(pause * LEAST_RUN_PER_PAUSE).max(least)
+}
+
+/// What the job has written and what it has taken in, from each member's part.
+fn sum_up(reports: Vec<Report>) -> (Lengths, super::Premises) {
+    let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
+    for report in reports {
+        report.files.into_iter().for_each(|(place, it)| files.entry(place).or_insert(it).join(it));
+        premises.add(report.premises);
+    }
+    premises.leave_out(&files);
+    (files, premises)
 }
 
 fn is_terminated(ending: &Ending) -> bool {
@@ -207,13 +218,21 @@ impl<D: Driver> Initiator<'_, D> {
         self.compare_machines(&reports).await?;
         let has_parted = reports.iter().any(|it| it.has_parted);
         let has_begun = reports.iter().any(|it| it.has_begun);
-        let unmade = reports.into_iter().flat_map(|it| it.unmade);
+        if incarnation.is_afresh() && !has_begun {
+            self.take_census(&reports)?;
+        }
+        let unmade = Vec::from_iter(reports.iter().flat_map(|it| it.unmade.iter().copied()));
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
-        if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
+        let is_earlier_jobs = self.manifest.id.founder != incarnation.founder.boot;
+        if is_earlier_jobs && self.manifest.ending.as_ref().is_some_and(|it| it.status == 0) {
+            if !has_begun {
+                self.review(&reports).await?;
+            }
+        } else if is_earlier_jobs && !self.has_same_input().await? {
             return Err(stop("--data holds a job that had another standard input".into()));
         }
         let has_last = term.change(|state| state.heritage.iter().all(|it| !it.is_earlier()))?;
-        if wishes.wants_earlier && has_last && self.manifest.id.founder != incarnation.founder.boot {
+        if wishes.wants_earlier && has_last && is_earlier_jobs {
             return Err(term.stop(
                 "--data has no checkpoint from before a signal; plain --resume takes the last".into(),
             ));
@@ -221,7 +240,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.check_filter()?;
         self.settle_resumed_output(has_begun)?;
         self.settle_lost_output()?;
-        match self.ask(Order::Verify(unmade.collect())).await? {
+        match self.ask(Order::Verify(unmade)).await? {
             // Only now is it known that no other machine has the leavers' files. Nothing has been changed since they left.
             Err(what) if has_parted => {
                 let why = format!("{cause}, and the job cannot go on now: {what}; ");
@@ -614,10 +633,10 @@ impl<D: Driver> Initiator<'_, D> {
             self.term.say(Remark::KeepsOutput(kept));
         }
         let reason = Some(format!(
-            "{why}stopped at checkpoint {}{}; run the same command with --resume to go on{}",
+            "{why}stopped at checkpoint {}; run the same command with --resume to go on{}{}",
             self.manifest.cost.count,
             if self.manifest.cost.count == 0 {
-                ", which is its start, so none of its work is saved"
+                " from its start, since none of its work is saved"
             } else {
                 ""
             },
@@ -655,8 +674,12 @@ impl<D: Driver> Initiator<'_, D> {
         }
         synced.map_err(|what| term.stop(what))?;
         let fallback = (is_resumable && ending.status != 0).then(|| Box::new(self.manifest.clone()));
+        let (files, premises) = match term.rules().has_data && ending.status == 0 {
+            true => sum_up(self.ask(Order::Account).await?.map_err(|what| term.stop(what))?),
+            false => Default::default(),
+        };
         let (id, ending, cost) = (self.next_id(), Some(ending), self.manifest.cost);
-        let manifest = Manifest { id, ending, fallback, cost, ..Manifest::default() };
+        let manifest = Manifest { id, ending, fallback, cost, files, premises, ..Manifest::default() };
         self.commit(manifest, term.change(|state| state.run.output.len())?).await
     }
 
@@ -765,12 +788,7 @@ impl<D: Driver> Initiator<'_, D> {
             dealt = deal_pages(&reports, drafted, job.copies);
         }
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
-        let (mut files, mut premises) = (Lengths::new(), super::Premises::default());
-        for report in reports {
-            report.files.into_iter().for_each(|(place, it)| files.entry(place).or_insert(it).join(it));
-            premises.add(report.premises);
-        }
-        premises.sources.retain(|place, _| !files.contains_key(place));
+        let (files, premises) = sum_up(reports);
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { savers, input_read, files, premises, ..manifest };
         self.ask_in_time(Order::Save(dealt), is_last).await?.map_err(Failure::Obstacle)?;
@@ -779,7 +797,8 @@ impl<D: Driver> Initiator<'_, D> {
 
     async fn pause(&mut self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
-        while self.term.now() - start < self.pause_patience {
+        let (mut progress, mut logged) = (start, 0);
+        while self.term.now() - progress < self.pause_patience {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
             // Nor can one whose first touch is held.
@@ -792,6 +811,13 @@ impl<D: Driver> Initiator<'_, D> {
                 return Ok(later);
             }
             earlier = later;
+            // A worker whose call waits in line for the disks cannot stand still either, but that line is getting shorter.
+            let now_logged =
+                self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
+            let may_wait = self.term.rules().has_data && self.term.now() - start < LOGGING_PATIENCE;
+            if std::mem::replace(&mut logged, now_logged) < now_logged && may_wait {
+                progress = self.term.now();
+            }
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
         Err(Failure::Obstacle(format!("{who} did not stand still in time")))

@@ -5,6 +5,7 @@ use super::{
     Source, UndoLog,
 };
 use crate::WorkerId;
+use crate::disk::afresh::Listing;
 use crate::job::Ending;
 use crate::registry::Roster;
 use lockclock_memory::PageMap;
@@ -92,7 +93,7 @@ pub enum Order {
     Inspect,
     /// Learn which checkpoint it is, and read your part of its missing shares from the lost machines' folders.
     Salvage,
-    /// Give that checkpoint up for this, the job's start.
+    /// Give that checkpoint, or the job's end, up for this, the job's start.
     Rewind(Box<Heritage>),
     /// Withdraw the records of these calls, and see that your files can be put back. Change none yet.
     Verify(Vec<Attempt>),
@@ -138,6 +139,10 @@ pub enum Order {
     Store,
     /// Wait until your workers have ended, and their output has been passed on. Sync what they have written.
     Finish,
+    /// All have, and the program has ended with 0. Say what it has written, and what it has taken in.
+    Account,
+    /// The job that is resumed had ended with 0. Say if any of that has changed.
+    Review,
     /// Keep this manifest beside the last, in case another member takes the commit and is then lost.
     Propose(Box<Manifest>),
     /// That checkpoint is whole.
@@ -163,6 +168,8 @@ pub struct Report {
     pub obstacle: Option<String>,
     /// As in [`Rules::builds`](super::Rules::builds).
     pub builds: Option<[u8; 32]>,
+    /// What it finds in `--data`, if the job is to start afresh.
+    pub listing: Listing,
     /// As in [`Rules::kernel`](super::Rules::kernel).
     pub kernel: u64,
     /// As in [`Host::size`](super::Host::size).
