@@ -31,7 +31,8 @@ The last row first stopped a job that was alone. A call below a plain file, whic
 
 `revival/undoing.rs` draws steps of a job, its children and a rival on a few names, and kills a node. A job that stops must leave each inode, time and byte. Any other must end as a native run does with the rival at some moment.
 Its first 395 scenes, of which 96 stopped, found four more gaps: a child's product that a rival had taken, a rename of a name to itself that hid a taking, a link that passed for a folder in its place, and the order above.
-It leaves out a rival that takes or replaces a link or a folder of the job's making. The log lacks a new link's text, so a rival's link under that name is removed as the job's own.
+The next 510 found two: a file that was taken from a folder whose name the job had once replaced, and a child's failed rename, whose target then passed for its product.
+It leaves out a call that finds a name taken before a child removes that, and a rival that takes or replaces a link or a folder of the job's making. The log lacks a new link's text, so a rival's link under that name is removed as the job's own.
 
 ## What stays
 

@@ -9,10 +9,10 @@
 | A timer of the wall clock, which also wakes threads that wait | It must pass for one of the program's handlers, and would end sleeps |
 | **Each thread writes its own at a tick of its processor's timer** | Built. The others were only reasoned through |
 
-That timer ticks only while a thread computes. So a thread that computes also asks the next in a ring for the blocks that it has not written back, and goes on asking for as long as they have been still for a second.
+That timer ticks only while a thread computes. So a thread that computes, synchronises or wakes also asks the next in a ring for the blocks that it has not written back, and goes on asking for as long as they have been still for a second.
 The answer moves no mark of the thread that waits, since the asker may not have been shown those stores yet. The tripwires keep it from looking at a block twice.
 A thread that has joined another takes in all that it has been shown, at its next write-back. A program that has no second thread had no timer, and gets one with its first copy.
 
 Ticks and barriers have separate times at which they are due. With one, a tick in the middle of a shot would put off the write-back of the finished shot.
 
-**What is left.** Nothing is written back within a critical section, nor for threads that wait while none computes.
+**What is left.** Nothing is written back within a critical section, nor for threads that wait while no other runs.

@@ -52,7 +52,7 @@ static void *work(void *unused) {
     if (is("read")) (void)!read(never[0], &lock, 1);
     while (is("barrier")) pthread_barrier_wait(&pair);
     if (is("join")) pthread_exit(NULL);
-    if (is("condition")) await_nothing();
+    if (is("condition") || is("dozing")) await_nothing();
     if (is("meeting")) pthread_barrier_wait(&pair);
     // A write-back that comes by itself has this too.
     if (!is("none")) mapping[length - 2] = '!';
@@ -83,6 +83,7 @@ int main(int count, char **words) {
     if (is("meeting")) pthread_barrier_init(&pair, NULL, 2);
     if (count == 3) work(NULL);
     pthread_create(&thread, NULL, strcmp(words[3], "section") ? work : work_in_section, NULL);
+    while (is("dozing")) usleep(100000);
     if (!is("condition") && !is("meeting")) pthread_join(thread, NULL);
     compute();
 }

@@ -32,7 +32,8 @@ fn tree(folder: &Path, is_exact: bool) -> BTreeMap<PathBuf, String> {
         } else {
             fs::read_to_string(path).unwrap().replace(&long_text(), "LONG")
         };
-        let marks = is_exact.then(|| (status.ino(), status.modified().unwrap()));
+        // The test for room makes a file in a folder for a moment.
+        let marks = is_exact.then(|| (status.ino(), status.modified().ok().filter(|_| !status.is_dir())));
         all.insert(name, format!("{:o} {contents} {marks:?}", status.mode()));
     }
     all
@@ -130,6 +131,7 @@ fn a_result_that_another_program_has_taken_stops_the_job_before_any_other_is_und
         ("write b 4 / write new 5 / rival mv new archived", "has moved or removed"),
         ("write b 4 / write a 5 / rival ln -sf b a", "has moved or removed"),
         ("write b 4 / run cp b a / rival mv a archived", "has moved or removed"),
+        ("move d empty / rival mv empty/a archived", "has moved or removed"),
         ("write b 4 / remove a / rival mkdir a", "a cannot be put back"),
         ("write b 4 / remove l / rival ln -s b l", "l cannot be put back"),
         ("write b 4 / write a 5 / rival cp a archived", ""),
@@ -192,6 +194,8 @@ fn what_a_child_has_given_a_new_name_is_not_set_aside_once_it_lacks_its_old_one(
     check(&[
         ("run ln a d/new && rm a", "a has changed"),
         ("run cp -al d e && rm -r d", "a has changed"),
+        ("run mv none a / run mv a new", "a has changed"),
+        ("run mv -n b a / run mv a new", "a has changed"),
         ("run mv l new", "l has changed"),
         ("run ln a d/new / show d/new", ""),
     ]);
@@ -212,9 +216,9 @@ fn random_scene(dice: &mut fastrand::Rng) -> Scene {
         "chmod X",
         "move X Y",
         "remove X",
-        "mkdir F",
         "remove F",
         "move F G",
+        "mkdir F",
         "link b X",
     ];
     const CHILDS: [&str; 7] =
@@ -241,7 +245,8 @@ fn random_scene(dice: &mut fastrand::Rng) -> Scene {
     let has_children = dice.bool();
     let mut steps = Vec::from_iter((0..dice.usize(3..9)).map(|_| match has_children && dice.u8(..4) == 0 {
         true => step(dice, "run ", &CHILDS),
-        false => step(dice, "", &OWN),
+        // A call that has found a name taken is not shown that again once a child has removed it.
+        false => step(dice, "", &OWN[..OWN.len() - 2 * usize::from(has_children)]),
     }));
     if dice.u8(..4) > 0 {
         let rival = step(dice, "rival ", &RIVALS);

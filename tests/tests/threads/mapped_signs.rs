@@ -37,8 +37,14 @@ fn a_thread_that_gives_no_sign_writes_back_before_it_waits_and_at_some_barrier()
 /// Each takes ten seconds, so all run at once.
 #[test]
 fn the_stores_of_a_thread_that_only_computes_or_waits_for_one_or_has_ended_reach_the_file() {
-    let stories =
-        ["none 4", "none 4096 thread", "condition 4 thread", "meeting 4096 thread", "join 4 thread"];
+    let stories = [
+        "none 4",
+        "none 4096 thread",
+        "condition 4 thread",
+        "meeting 4096 thread",
+        "join 4 thread",
+        "dozing 4 thread",
+    ];
     std::thread::scope(|scope| {
         for (index, arguments) in stories.into_iter().enumerate() {
             scope.spawn(move || {

@@ -80,7 +80,7 @@ fn products(log: &UndoLog) -> BTreeSet<&Path> {
 }
 
 fn kept_files<'a>(log: &'a UndoLog, chosen: impl Fn(&Place) -> bool) -> BTreeMap<&'a Path, KeptFile<'a>> {
-    let (mut files, mut leaving) = (BTreeMap::new(), BTreeMap::new());
+    let (mut files, mut leaving, mut moved) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
     let (mut logged, mut taken, mut doubtful) =
         (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
     let new = |birth| KeptFile { birth, former_names: Vec::new() };
@@ -117,6 +117,7 @@ fn kept_files<'a>(log: &'a UndoLog, chosen: impl Fn(&Place) -> bool) -> BTreeMap
                     files.insert(to.as_ref(), file);
                 }
             }
+            Record::Moved(from, ..) => _ = moved.insert(from.path()),
             // A second run of that child takes it away again.
             Record::Childs(path, deed) if deed.replaces() => _ = doubtful.insert(path.as_ref()),
             _ => {}
@@ -125,7 +126,7 @@ fn kept_files<'a>(log: &'a UndoLog, chosen: impl Fn(&Place) -> bool) -> BTreeMap
     // A file may be made in a directory between the record of its renaming and that call.
     files.retain(|path, file| {
         !file.former_names.iter().chain([path]).any(|it| doubtful.contains(it))
-            && !path.ancestors().skip(1).any(|it| leaving.contains_key(it))
+            && !path.ancestors().skip(1).any(|it| moved.contains(it))
     });
     files
 }

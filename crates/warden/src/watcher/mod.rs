@@ -446,6 +446,12 @@ impl Watcher<'_> {
                 );
             }
         }
+        // What a rename that is about to fail would have replaced must not pass for the child's product.
+        if let [(from, Use::Moves), (to, _)] = names
+            && is_vain_rename(call, from, to)
+        {
+            return Ok(());
+        }
         if let ([(_, Use::Moves), _], [(_, from), (deed, to)]) = (names, &changes[..]) {
             let (from, deed, to) = (from.clone(), *deed, to.clone());
             let parts = below(&from);
@@ -499,6 +505,14 @@ impl Watcher<'_> {
         // The child's prints are not seen.
         hasten_readings(self.term, &self.recorder)
     }
+}
+
+/// Whether its file is missing, or its new name is taken and is not to be replaced, as by `mv -n`.
+fn is_vain_rename(call: &Call, from: &Name, to: &Name) -> bool {
+    let look = |name| sight::as_seen_by(call.thread, name).symlink_metadata();
+    let spares =
+        call.number == Some(libc::SYS_renameat2) && call.arguments[4] as u32 & libc::RENAME_NOREPLACE != 0;
+    look(from).is_err_and(|it| it.kind() == io::ErrorKind::NotFound) || spares && look(to).is_ok()
 }
 
 /// The number in a name such as `/dev/fd/63`.

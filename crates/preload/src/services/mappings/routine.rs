@@ -2,7 +2,7 @@
 //!
 //! A thread writes its own stores back before it waits in the kernel. Otherwise it does so now and then: as it synchronises or ends, and at a
 //! tick of its timer. Other threads' stores are left to those, so one that only watches them fetches nothing. But a thread that waits for
-//! others or has ended does nothing more. So the stores of one that waits fall to the thread before it that computes, and the stores
+//! others or has ended does nothing more. So the stores of one that waits fall to the thread before it that runs, and the stores
 //! of one that has ended to the thread that has joined it.
 
 use super::signs::{Written, before_giving, hull, may_have_stores};
@@ -85,6 +85,10 @@ pub(super) fn note_copy() {
 pub fn before_waiting() {
     if may_have_stores() {
         OWN.with(|own| own.write_back(|_| BTreeSet::new()));
+        // One that only wakes now and then has no ticks.
+        if !runtime::in_handler() {
+            when_due(Moment::Tick, || {});
+        }
     }
 }
 
@@ -96,7 +100,7 @@ pub fn before(call: &Call) {
         _ => is_join || matches!(call, Call::Ask(Question::Barrier(_) | Question::Leave { .. })),
     };
     if is_programs && !runtime::in_handler() && may_have_stores() {
-        when_due(Moment::Synchronising, before_waiting);
+        when_due(Moment::Synchronising, || {});
         OWN.with(|own| own.has_joined |= is_join);
     }
 }
@@ -104,14 +108,11 @@ pub fn before(call: &Call) {
 /// To be told of each tick at which the thread may synchronise. It must `prepare` for that.
 pub fn tick(prepare: impl FnOnce()) {
     if may_have_stores() {
-        when_due(Moment::Tick, || {
-            prepare();
-            OWN.with(|own| own.write_back(stores_of_waiters));
-        });
+        when_due(Moment::Tick, prepare);
     }
 }
 
-fn when_due(moment: Moment, write_back: impl FnOnce()) {
+fn when_due(moment: Moment, prepare: impl FnOnce()) {
     let began = clock::now();
     RAN_AT.store(began.as_millis() as u64, Relaxed);
     let is_due_at = OWN.with(|own| {
@@ -119,7 +120,8 @@ fn when_due(moment: Moment, write_back: impl FnOnce()) {
         *own.is_due_at[moment as usize].get_or_insert(began + INTERVAL)
     });
     if began >= is_due_at && !commons::is_in_programs_section() {
-        write_back();
+        prepare();
+        OWN.with(|own| own.write_back(stores_of_waiters));
         if OWN.with(|own| std::mem::take(&mut own.has_joined)) {
             before_giving();
         }
