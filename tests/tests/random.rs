@@ -1,6 +1,6 @@
 //! Random programs, in every mode and placement. `crates/random` makes them.
 
-use lockclock_tests::{Running, Sandbox, seed};
+use lockclock_tests::{Running, Sandbox, installed, seed};
 
 fn run(arguments: &str) {
     run_from(seed(), arguments);
@@ -34,4 +34,9 @@ fn so_do_solvers_on_a_grid() {
 #[test]
 fn so_do_threads_that_use_blocks_and_stacks_again() {
     run("12 --only lives");
+}
+
+#[test]
+fn so_do_reductions_with_combiners_of_their_own() {
+    run(if installed(&["clang"]) { "24 --only combiners" } else { "24 --only combiners --without clang" });
 }

@@ -3,6 +3,7 @@
 //! A seed chooses a job and a program of one [`Kind`]. `docs/internals/TESTING.md` says what to do when one fails.
 
 mod case;
+mod combiners;
 mod dice;
 mod grid;
 mod job;
@@ -70,6 +71,14 @@ enum Kind {
     Stencil,
     /// Blocks, mappings and local arrays that are used again, under plain mutexes
     Lives,
+    /// A reduction with a combiner of its own, by GCC or clang
+    Combiners,
+}
+
+impl Kind {
+    fn is_openmp(self) -> bool {
+        matches!(self, Self::Openmp | Self::Combiners)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -82,6 +91,7 @@ enum Feature {
     AtomicStores,
     DynamicLoops,
     UserReductions,
+    Clang,
     Restart,
     /// A node that is killed under `restart`
     Kills,

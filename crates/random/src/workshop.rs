@@ -1,6 +1,5 @@
 //! A folder in which cases are built and run. Those that fail stay there, with all that it takes to run them again.
 
-use crate::Kind;
 use crate::case::Case;
 use crate::running::{Outcome, Run};
 use std::fs;
@@ -48,7 +47,7 @@ impl Workshop {
         }
         let workshop = Self { folder, runner, patience };
         for arguments in BUILDS {
-            workshop.compile(&workshop.folder, arguments)?;
+            workshop.compile(&workshop.folder, arguments, false)?;
         }
         Ok(workshop)
     }
@@ -59,7 +58,7 @@ impl Workshop {
         fs::create_dir(&folder)?;
         fs::write(folder.join(case.file.0), &case.file.1)?;
         if let Some(arguments) = &case.build {
-            self.compile(&folder, arguments)?;
+            self.compile(&folder, arguments, case.is_clangs)?;
         }
         let job_name = format!("random-{}-{name}", std::process::id());
         let (job, start) = match &self.runner {
@@ -68,11 +67,12 @@ impl Workshop {
                 format!("{} run {} {options} --name {job_name} --", path.display(), case.job),
             ),
             Runner::Native => {
-                let reports = u8::from(case.kind != Kind::Openmp);
+                // libomp would otherwise merge the threads' copies with one another, which the model does not.
+                let reports = u8::from(!case.kind.is_openmp());
                 (
                     None,
                     format!(
-                        "env OMP_WAIT_POLICY=passive TSAN_OPTIONS=report_bugs={reports}:detect_deadlocks=0"
+                        "env OMP_WAIT_POLICY=passive KMP_FORCE_REDUCTION=critical TSAN_OPTIONS=report_bugs={reports}:detect_deadlocks=0"
                     ),
                 )
             }
@@ -84,10 +84,9 @@ impl Workshop {
             Outcome::Wrong(fault) => fault,
             right => return fs::remove_dir_all(folder).map(|()| right),
         };
-        let build = case
-            .build
-            .as_ref()
-            .map_or(String::new(), |arguments| format!("{} {arguments}\n", self.compiler().join(" ")));
+        let build = case.build.as_ref().map_or(String::new(), |arguments| {
+            format!("{} {arguments}\n", self.compiler(case.is_clangs).join(" "))
+        });
         fs::write(folder.join("commands"), format!("{build}{command}\n"))?;
         let errors = String::from_utf8_lossy(&fs::read(folder.join("stderr"))?).into_owned();
         let errors: String = errors.lines().take(8).map(|line| format!("    {line}\n")).collect();
@@ -98,18 +97,25 @@ impl Workshop {
         fs::remove_dir_all(self.folder)
     }
 
-    fn compiler(&self) -> Vec<String> {
+    fn compiler(&self, is_clangs: bool) -> Vec<String> {
         match &self.runner {
             // The programs use `volatile` only to force a plain load or store.
             Runner::Lockclock(path, _) => {
-                [&*path.to_string_lossy(), "cc", "-fno-atomic-volatile", "-g"].map(str::to_owned).into()
+                let choice = if is_clangs { &["env", "LOCKCLOCK_CC=clang"][..] } else { &[] };
+                let path = path.to_string_lossy();
+                choice
+                    .iter()
+                    .chain(&[&*path, "cc", "-fno-atomic-volatile", "-g"])
+                    .map(|&it| it.to_owned())
+                    .collect()
             }
+            Runner::Native if is_clangs => ["clang", "-g"].map(str::to_owned).into(),
             Runner::Native => ["cc", "-fsanitize=thread", "-g"].map(str::to_owned).into(),
         }
     }
 
-    fn compile(&self, folder: &Path, arguments: &str) -> io::Result<()> {
-        let compiler = self.compiler();
+    fn compile(&self, folder: &Path, arguments: &str, is_clangs: bool) -> io::Result<()> {
+        let compiler = self.compiler(is_clangs);
         let mut command = Command::new(&compiler[0]);
         let output =
             command.args(&compiler[1..]).args(arguments.split_whitespace()).current_dir(folder).output()?;
