@@ -45,6 +45,26 @@ fn reductions_and_their_combiners_are_right() {
 }
 
 #[test]
+fn a_combiner_may_load_what_it_updates_and_have_a_reduction_of_its_own() {
+    is_right("posted_mean.c", &[], "");
+    is_right("posted_lists.c", &["-DEND=offset"], "");
+    is_right("nested_combiner.c", &[], "");
+}
+
+#[test]
+fn a_product_is_fused_with_a_posted_sum_as_without_the_wrapper() {
+    if !installed(&["clang"]) || !is_x86_feature_detected!("fma") {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    for option in ["-ffp-contract=on", "-ffp-contract=fast", "-ffast-math"] {
+        sandbox.compile_by_clang("tests/programs/openmp/posted_product.c", &["-fopenmp", "-mfma", option]);
+        let job = finish(&mut sandbox.lockclock("run --nodes 3 -- ./posted_product 1.000000001 0.999999999"));
+        assert_eq!(job.success(), "fused\n", "{option}");
+    }
+}
+
+#[test]
 fn threadprivate_data_is_kept_and_copied() {
     is_right("threadprivate.c", &[], "");
 }

@@ -64,6 +64,34 @@ fn a_program_that_tests_for_exceptions_finds_them() {
     }
 }
 
+#[test]
+fn a_combiner_that_loads_what_it_updates_takes_the_lock() {
+    compare("posted_lists.c", "-DEND=offset", &[""]);
+    compare("posted_mean.c", "-lm", &[""]);
+}
+
+#[test]
+fn a_shared_local_array_is_not_private_for_sharing_its_place_in_the_frame() {
+    compare("posted_slot.c", "", &[""]);
+}
+
+#[test]
+fn a_section_of_main_between_regions_excludes_a_thread_that_wakes_within_it() {
+    let sandbox = Sandbox::new();
+    let printed = output(&sandbox, Some(""), &compile(&sandbox, "posted_sleeper.c", ""), "");
+    assert!(printed.starts_with("RIGHT"), "{printed}");
+}
+
+#[test]
+fn the_options_of_a_link_regroup_no_sums() {
+    let sandbox = Sandbox::new();
+    let exact = sandbox.path("exact.o");
+    std::fs::rename(compile(&sandbox, "posted_exact.c", "-c -flto -ffast-math -fno-fast-math"), &exact)
+        .unwrap();
+    let program = compile(&sandbox, "posted_exact.c", &format!("-flto -ffast-math {}", exact.display()));
+    assert_eq!(output(&sandbox, Some(""), &program, ""), "16777216\n");
+}
+
 #[track_caller]
 fn are_right(flags: &str, options: &[&str], stories: &[&str]) {
     let sandbox = Sandbox::new();

@@ -9,6 +9,7 @@ for_both_families!(
     an_assignment_to_a_whole_volatile_object_is_seen,
     so_is_a_volatile_member_of_a_returned_object,
     volatile_stays_plain_when_asked,
+    a_pause_is_no_access,
     a_response_file_may_ask_for_that,
     a_library_keeps_to_its_own_inline_functions,
 );
@@ -200,6 +201,15 @@ fn a_response_file_may_ask_for_that(project: &Project) {
     project.write("inner", "-O2\n-fno-atomic-volatile");
     let assembly = project.shell("lockclock cc @outer -S -o - flag.c").success();
     assert!(assembly.contains("$5, flag") && !assembly.contains("__atomic_store"), "{assembly}");
+}
+
+fn a_pause_is_no_access(project: &Project) {
+    project.write(
+        "pause.c",
+        "void back_off(int *turns) { for (int i = 0; i < *turns; i++) __builtin_ia32_pause(); }",
+    );
+    let assembly = project.shell("lockclock cc -O2 -S -o - pause.c").success();
+    assert!(!assembly.contains("__atomic_store"), "{assembly}");
 }
 
 fn volatile_stays_plain_when_asked(project: &Project) {

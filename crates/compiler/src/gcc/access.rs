@@ -95,7 +95,7 @@ impl Scope<'_> {
         let is_shared = || is_among(self.volatile_places);
         if !self.atomic_volatile {
             None
-        } else if instruction.starts_with("\trep") {
+        } else if regex!(r"^\trep\W+(movs|stos)").is_match(instruction) {
             let target = regex!(r"\(set \(mem/v.* \[\d+ (\w+)\+\d+ ").captures(rtl);
             let is_own = target.is_some_and(|it| self.escapes.is_private(self.function, &it[1]))
                 && is_shared() == Some(false);

@@ -39,21 +39,42 @@ impl<'a> Escapes<'a> {
         shared.collect()
     }
 
-    /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame.
+    /// Whether no other thread can reach what the RTL of `function` calls `expression`, which lies in its frame and is `volatile`.
     pub fn is_private(&self, function: &str, expression: &str) -> bool {
+        self.is_private_among(function, expression, |body| {
+            let operands = dumps::volatile_accesses(body).flat_map(|line| line.split("={v}"));
+            operands.map(|it| (!it.contains('&')).then(|| variable(it).unwrap_or_default())).collect()
+        })
+    }
+
+    /// The same for any access.
+    pub fn is_always_private(&self, function: &str, expression: &str) -> bool {
+        self.is_private_among(function, expression, |body| {
+            // All are declared before the first block.
+            Some(words(body.split("\n  <bb ").next()?).collect())
+        })
+    }
+
+    /// `candidates` gives, from the function's text, the variables that an expression without a name may be, if it can.
+    fn is_private_among(
+        &self,
+        function: &str,
+        expression: &str,
+        candidates: fn(&str) -> Option<Vec<&str>>,
+    ) -> bool {
         let Some(body) = self.0.get(function.strip_suffix(".cold").unwrap_or(function)) else { return false };
-        let is_lent = |name| {
-            // A function that makes its result in place is given the address too.
-            let results = body.lines().filter(|line| dumps::is_made_in_place(line)).map(str::trim_start);
-            let mut lent = body.split('&').skip(1).chain(results);
-            lent.any(|taken| taken.starts_with(name) && words(taken).next() == Some(name))
-        };
+        // A function that makes its result in place is given the address too.
+        let results = body.lines().filter(|line| dumps::is_made_in_place(line)).map(str::trim_start);
+        let taken = body.split('&').skip(1).chain(results);
+        let lent = HashSet::<_>::from_iter(
+            taken.filter_map(|it| words(it).next().filter(|word| it.starts_with(word))),
+        );
+        let is_lent = |name| lent.contains(name);
         match regex!(r"^MEM.*\*\)(_\d+)").captures(expression) {
             // Variables that share a place lose their names to a pointer that the dump does not know. It may be any of them.
             Some(pointer) => {
-                let mut operands = dumps::volatile_accesses(body).flat_map(|line| line.split("={v}"));
                 words(body).all(|word| *word != pointer[1])
-                    && !operands.any(|it| it.contains('&') || variable(it).is_some_and(is_lent))
+                    && candidates(body).is_some_and(|all| !all.into_iter().any(is_lent))
             }
             None => variable(expression).is_some_and(|name| !is_lent(name)),
         }

@@ -105,8 +105,9 @@ fn compile(step: &Step, input: Input) -> anyhow::Result<()> {
     }
     let (listing, early) = (text::read(&listing)?, early.read()?);
     let obstacle = symbols.and_then(|symbols| fortran::obstacle(symbols, &early));
-    let mut assembly =
-        listing::mark(&listing, &late.read()?, atomic_volatile, posting::is_associative(&step), obstacle);
+    // Each function of an object keeps the options that it was compiled with, and neither the link's nor the dump tell those.
+    let is_associative = input != Input::Objects && posting::is_associative(&step);
+    let mut assembly = listing::mark(&listing, &late.read()?, atomic_volatile, is_associative, obstacle);
     let may_have_volatile = input == Input::Objects || dumps::volatile_accesses(&early).next().is_some();
     if atomic_volatile && may_have_volatile && listing.contains("\t.gnu.lto_") {
         assembly += &notes::assembly(note::ATOMIC_VOLATILE, &[]);

@@ -41,11 +41,13 @@ pub fn link(
 ) -> anyhow::Result<()> {
     let scratch = step::scratch()?;
     let (source, object) = (scratch.path().join("verdict.s"), scratch.path().join("verdict.o"));
-    // This is never run. It lies in a section that linkers keep, so that `finds_runtime` can check any output.
-    let reference = format!(
-        ".weak {RUNTIME_SYMBOL}\n.section .init,\"ax\"\nmovq {RUNTIME_SYMBOL}@GOTPCREL(%rip), %rax\n"
-    );
     let partial = ["-r", "-i", "-Ur", "--relocatable"].iter().any(|option| linker.has(option));
+    // This lies in a section that linkers keep, so that `finds_runtime` can check any output. It follows `_init`, and must not run off
+    // its end, or the runtime would take it for data. That of a partial link will lie within `_init`.
+    let end = if partial { "" } else { "ret\n" };
+    let reference = format!(
+        ".weak {RUNTIME_SYMBOL}\n.section .init,\"ax\"\nmovq {RUNTIME_SYMBOL}@GOTPCREL(%rip), %rax\n{end}"
+    );
     let blank_tally = if partial { notes::blank_tally() } else { String::new() };
     let assemble = |kind, parts: &[Unmarked]| {
         text::write(

@@ -21,7 +21,8 @@ use lockclock_protocol::call::Call;
 
 /// The locks that have no place in the program. This library lies at the same address in every worker.
 static UNNAMED: [u64; 2] = [0; 2];
-/// Whether the section that `main` is about to begin by itself is additive. It can start no thread, and so need not stop the posting of others.
+/// Whether the section that `main` is about to begin by itself is additive, and no thread can begin or wake within it. It then need not
+/// stop the posting of others.
 static IS_ADDITIVE: Flag = Flag::new();
 const READS: c_uint = 4;
 static HELD: Solo<Vec<Held>> = Solo::new();
@@ -135,7 +136,7 @@ fn unnamed(index: usize) -> *const c_void {
 extern "C" fn __lockclock_post_section(name: *const c_void, kind: c_uint) -> usize {
     let (reads, kind) = (kind & READS != 0, kind & !READS);
     let lock = if (kind as usize) < UNNAMED.len() { unnamed(kind as usize) } else { name };
-    if single_thread::is_single() {
+    if single_thread::has_nobody_to_wake() {
         IS_ADDITIVE.set(true);
     }
     if !reads {
@@ -156,9 +157,15 @@ extern "C" fn end_critical() {
 }
 
 /// Guards an update that no instruction can make, such as that of several reductions. A user's combiner may follow
-/// pointers to anything that the other threads have written.
+/// pointers to anything that the other threads have written, and may have a reduction of its own.
 pub extern "C" fn begin_atomic() {
-    begin_section(unnamed(1));
+    let deepen = |held: &mut Vec<Held>| {
+        held.iter_mut().find(|it| it.lock == named(unnamed(1))).map(|it| it.depth += 1)
+    };
+    match HELD.with(deepen) {
+        Some(()) => IS_ADDITIVE.set(false),
+        None => begin_section(unnamed(1)),
+    }
 }
 
 pub extern "C" fn end_atomic() {

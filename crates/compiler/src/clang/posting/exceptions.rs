@@ -14,7 +14,7 @@ pub fn are_tested(body: &[&str]) -> bool {
             || regex!(r"@llvm\.(x86\.f?xsave|get\.fpenv)").is_match(line)
     };
     body.iter().any(is_other_read)
-        || body.iter().any(|line| line.contains(READ)) && stay_within(&Function::new(body)).is_none()
+        || body.iter().any(|line| line.contains(READ)) && stay_within(&Function::new(body, false)).is_none()
 }
 
 /// Follows the variables that hold them, and the values that are made of those bit by bit.

@@ -1,12 +1,14 @@
 //! A function's unoptimised IR, with the definition and the uses of each value.
 
 use crate::clang::syntax::{Instruction, names};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 /// Its lines are known by their indices.
 pub struct Function<'a> {
     pub lines: &'a [&'a str],
+    /// Whether its processor multiplies and adds in one step.
+    pub fuses: bool,
     instructions: Vec<Option<Instruction<'a>>>,
     /// Of values, and of labels, whose names lack the `%`.
     definitions: HashMap<&'a str, usize>,
@@ -22,7 +24,7 @@ pub fn value_of(operand: &str) -> &str {
 }
 
 impl<'a> Function<'a> {
-    pub fn new(lines: &'a [&'a str]) -> Self {
+    pub fn new(lines: &'a [&'a str], fuses: bool) -> Self {
         let instructions = Vec::from_iter(lines.iter().map(|line| Instruction::parse(line)));
         let (mut definitions, mut uses) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         for (at, (line, instruction)) in lines.iter().zip(&instructions).enumerate() {
@@ -32,7 +34,7 @@ impl<'a> Function<'a> {
                 names(line).skip(result.iter().len()).for_each(|name| uses.entry(name).or_default().push(at));
             }
         }
-        Self { lines, instructions, definitions, uses }
+        Self { lines, fuses, instructions, definitions, uses }
     }
 
     pub fn at(&self, at: usize) -> Option<&Instruction<'a>> {
@@ -71,6 +73,30 @@ impl<'a> Function<'a> {
         let label = self.block(at).start.checked_sub(1).and_then(|at| label_in(self.lines[at]));
         let users = label.map_or(&[][..], |label| self.users(&format!("%{label}")));
         users.iter().copied().filter(|&user| self.at(user).is_none_or(|it| it.opcode != "phi")).collect()
+    }
+
+    /// Whether an address lies in one of the function's own variables, however it is reached.
+    pub fn is_in_frame(&self, address: &str) -> bool {
+        let (mut ahead, mut seen) = (vec![address], HashSet::new());
+        while let Some(address) = ahead.pop() {
+            match self.definition(address, &["alloca", "bitcast", "getelementptr", "phi"]) {
+                None => return false,
+                Some((at, it)) if it.opcode == "alloca" || !seen.insert(at) => {}
+                Some((at, it)) if it.opcode == "phi" => {
+                    let arms = regex!(r"\[ (.+?), %\S+ \]").captures_iter(self.lines[at]);
+                    ahead.extend(arms.map(|it| it.extract::<1>().1[0]));
+                }
+                Some((_, it)) => ahead.push(it.operands[usize::from(it.opcode == "getelementptr")]),
+            }
+        }
+        true
+    }
+
+    /// Whether two addresses are those of different fields of one struct.
+    pub fn are_fields(&self, one: &str, other: &str) -> bool {
+        let [one, other] = [one, other].map(|address| self.place(address));
+        let field = regex!(r#"^(.*i32 0"?, "?i32 )\d+("\]|\))$"#);
+        one != other && field.captures(&one).zip(field.captures(&other)).is_some_and(|(a, b)| a[1] == b[1])
     }
 
     /// A text that two addresses of one block have in common only if they are equal.

@@ -79,8 +79,8 @@ impl Changes {
         if !body.iter().any(|line| regex!(r" monotonic|@__kmpc_(critical|reduce)").is_match(line)) {
             return;
         }
-        let (function, private) = (Function::new(body), private_addresses(body));
-        let mut editor = Editor { changes: self, function: &function, start, fuses, tails: BTreeMap::new() };
+        let (function, private) = (Function::new(body, fuses), private_addresses(body));
+        let mut editor = Editor { changes: self, function: &function, start, tails: BTreeMap::new() };
         for at in 0..body.len() {
             sections::needless_wait(&function, at, &private)
                 .into_iter()
@@ -111,7 +111,6 @@ struct Editor<'e, 'a> {
     changes: &'e mut Changes,
     function: &'e Function<'a>,
     start: usize,
-    fuses: bool,
     /// For each block that has been cut, by its first line: where its last part begins, and that one's label.
     tails: BTreeMap<usize, (usize, String)>,
 }
@@ -261,7 +260,7 @@ impl Editor<'_, '_> {
         let &Update { at, mut operation, operand_type: kind, ref operands, is_associative, .. } =
             &site.update;
         let mut operands = Vec::from_iter(operands.iter().map(|&it| it.to_owned()));
-        if operation == Operation::FusedAdd && !self.fuses {
+        if operation == Operation::FusedAdd && !self.function.fuses {
             operation = Operation::FloatAdd;
             operands = vec![self.define(at, &format!("fmul {kind} {}", operands.join(", ")))];
         }

@@ -1,7 +1,7 @@
 //! Additive sections: those of `critical`, and those in which reductions are merged, if all that they do is update.
 //!
-//! Such a section runs without its lock, so it must not load what another section may have stored. A merge's other loads are of the
-//! thread's private copies, since a combiner of the user's is a call. A `critical` that loads what other threads can reach is a *reading*
+//! Such a section runs without its lock, so it must not load what another section may have stored. A merge's other loads must be of the
+//! function's own variables, which are the private copies. A `critical` that loads what other threads can reach is a *reading*
 //! one. It tells the runtime of each such load, and may be refused until its end. So it must be able to begin again.
 
 use super::Site;
@@ -59,15 +59,24 @@ pub fn section<'a>(function: &Function<'a>, call: usize, private: &HashSet<&str>
         let loads = update.olds.iter().map(|old| function.definition(old, &["load"]).map(|it| it.0));
         let loads =
             Option::<Vec<_>>::from_iter(loads).filter(|loads| loads.iter().all(|it| lines.contains(it)))?;
-        // A merge's targets are different variables. Those of a `critical` may be one.
-        (name.is_none() || !accesses("store").any(|other| (loads[0]..at).contains(&other))).then_some(())?;
+        // Two targets may be one, unless they are the parts of a complex number that is merged.
+        let is_apart = |other| {
+            name.is_none()
+                && function.at(other).is_some_and(|it| function.are_fields(it.operands[1], address))
+        };
+        accesses("store").filter(|other| (loads[0]..at).contains(other)).all(is_apart).then_some(())?;
         (function.block(update.at).contains(&loads[0])).then_some(())?;
         // An extreme's address may be defined only later, and that of its first load is the same.
         let address = function.at(loads[0])?.operands[1];
         sites.push(Site::new(update, address, stored.split(' ').next()?, [&loads[..], &[at]].concat())?);
     }
-    let is_noted = |at: &usize| name.is_some() && !sites.iter().any(|site| site.accesses.contains(at));
-    let loads = Vec::from_iter(accesses("load").filter(is_noted));
+    let is_noted = |at: &usize| !sites.iter().any(|site| site.accesses.contains(at));
+    let mut loads = Vec::from_iter(accesses("load").filter(is_noted));
+    if name.is_none() {
+        // A combiner of the user's may have been inlined. It gets its addresses from memory, and may load or change either side.
+        let is_own = |at| function.at(at).is_some_and(|it| function.is_in_frame(it.operands[1]));
+        (loads.drain(..).all(is_own) && !accesses("store").any(is_own)).then_some(())?;
+    }
     let reading = if loads.is_empty() { None } else { Some(reading(function, &lines, &loads, private)?) };
     (!sites.is_empty()).then_some(Section { name, sites, reading })
 }

@@ -6,6 +6,9 @@ use super::function::{Function, value_of};
 use crate::clang::syntax::{Instruction, size_of, split_at_commas};
 use lockclock_memory::Operation::{self, *};
 
+/// Through how many variables a value is followed.
+const DEPTH: usize = 3;
+
 /// An update, but for its word.
 pub struct Update<'a> {
     /// The line at which its operands are known.
@@ -107,7 +110,36 @@ impl<'a> Function<'a> {
             _ => return None,
         };
         let is_associative = flags.contains("reassoc") || flags.contains("fast");
-        Some(Update { at, operation, operand_type, operands, is_associative, olds: vec![old] })
+        let mut update = Update { at, operation, operand_type, operands, is_associative, olds: vec![old] };
+        let is_sum = matches!(operation, FloatAdd | FloatSubtract | WideAdd | WideSubtract);
+        // The back end then fuses a product that the optimiser has left beside the sum, if nothing else uses it.
+        if is_sum && self.fuses && (flags.contains("contract") || flags.contains("fast")) {
+            match self.sole(update.operands[0], &["fmul"]) {
+                _ if !is_associative => (!self.may_be_product(update.operands[0], DEPTH)).then_some(())?,
+                Some((_, product)) if narrowing.is_none() => {
+                    update.operation = if operation == FloatAdd { FusedAdd } else { FusedSubtract };
+                    update.operands = vec![first_operand(product)?[2], product.operands[1]];
+                }
+                _ => {}
+            }
+        }
+        Some(update)
+    }
+
+    /// Whether the optimiser may find that a value is a product.
+    fn may_be_product(&self, operand: &str, depth: usize) -> bool {
+        const OTHERS: [&str; 6] = ["fadd", "fsub", "sitofp", "uitofp", "fpext", "fptrunc"];
+        let Some((_, load)) = self.definition(operand, &["load"]).filter(|_| depth > 0) else {
+            return value_of(operand).starts_with('%') && self.definition(operand, &OTHERS).is_none();
+        };
+        let stores_product = |&user: &usize| {
+            self.at(user)
+                .is_some_and(|it| it.opcode == "store" && self.may_be_product(it.operands[0], depth - 1))
+        };
+        match self.definition(load.operands[1], &["alloca"]) {
+            Some(_) => self.users(load.operands[1]).iter().any(stores_product),
+            None => self.is_in_frame(load.operands[1]),
+        }
     }
 
     /// Where a value has been loaded from, if nothing else uses it.

@@ -205,6 +205,11 @@ impl<'a> Code<'a> {
         uses.any(|text| Expression::pattern(text).is_none_or(|argument| argument.uses(register)))
     }
 
+    /// The dump of its function.
+    pub fn statements(&self, at: usize) -> &'a str {
+        self.function(at).statements
+    }
+
     pub fn is_fortran(&self, at: usize) -> bool {
         self.function(at).statements.contains("(kind=")
     }
@@ -218,7 +223,8 @@ impl<'a> Code<'a> {
 
     /// Whether it does, and no other thread can reach it.
     pub fn is_private(&self, memory: &Expression, at: usize) -> bool {
-        let is_own = |name: &str| name == "%sfp" || self.escapes.is_private(self.function(at).name, name);
+        let is_own =
+            |name: &str| name == "%sfp" || self.escapes.is_always_private(self.function(at).name, name);
         let is_popped = memory.operands[0].is("post_inc");
         self.is_in_frame(memory, at) && (is_popped || memory.name().is_some_and(is_own))
     }

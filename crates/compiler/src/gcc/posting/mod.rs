@@ -6,6 +6,7 @@
 
 mod atomics;
 mod code;
+mod merges;
 mod rtl;
 mod sections;
 mod updates;

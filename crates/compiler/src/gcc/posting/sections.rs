@@ -1,8 +1,8 @@
 //! Additive sections: those of `critical`, and those in which the compiler merges reductions, if all that they do is update.
 //!
 //! Such a section runs without its lock, so it must not load what another section may have stored. A `critical` may load only constants,
-//! its own frame and its region's fixed variables. A merge may also load what leads it to its arrays, and its operands: those are the
-//! thread's private copies.
+//! its own frame and its region's fixed variables. A merge may also load what leads it to its arrays, and its operands, once those are
+//! [proved](super::merges) to be the thread's private copies.
 //!
 //! Any other `critical` that only updates is a *reading* one. Its copy tells the runtime of each further load, and may be refused at its
 //! end. So it must be able to begin again: it may not move the stack, or store to its frame but for the compiler's own spills.
@@ -13,7 +13,7 @@
 use super::code::{Code, Flow};
 use super::rtl::Expression;
 use super::updates::{Path, Update, Value};
-use super::{Copy, Line, Section};
+use super::{Copy, Line, Section, merges};
 use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_INSTRUCTIONS: usize = 2000;
@@ -38,8 +38,19 @@ pub fn copy(code: &Code, call: usize) -> Option<Copy> {
     };
     let first = code.next(call)?;
     let successors = explore(code, first, &format!("{name}_end"), section)?;
+    (section != Section::Merge || is_plain_merge(code, call, &successors)).then_some(())?;
     let prove = |reads| prove(code, (first, &successors), section, reads);
     prove(false).or_else(|| (section != Section::Merge).then(|| prove(true))?)
+}
+
+/// Whether a merge changes nothing that it may load: no pointer, and no private copy.
+fn is_plain_merge(code: &Code, call: usize, successors: &Successors) -> bool {
+    let is_plain = |&at: &usize| {
+        let may_be_loaded = |store: &Expression| store.has_flag('f') || code.is_in_frame(store, at);
+        code.effects(at)
+            .is_some_and(|it| it.stores.iter().all(|it| code.is_private(it.0, at) || !may_be_loaded(it.0)))
+    };
+    successors.keys().all(is_plain) && merges::have_private_operands(code.statements(call))
 }
 
 /// The copy for a section with this first instruction, as a reading one if it `reads`.
@@ -183,13 +194,19 @@ impl<'e, 'a> Prover<'e, 'a> {
 
     /// Whether no section can change a `mem`.
     fn may_load(&self, memory: &Expression, at: usize) -> bool {
-        let is_descriptors =
-            |name| regex!(r"(\.|->)(data|offset|span|dim\[\d+\]\.\w+|dtype\.\w+)$").is_match(name);
         memory.has_flag('u')
             || self.code.is_private(memory, at)
             || self.code.is_fixed_for_region(memory, at)
-            || self.section == Section::Merge
-                && (memory.has_flag('f') || memory.name().is_some_and(is_descriptors))
+            || self.section == Section::Merge && self.leads_to_array(memory, at)
+    }
+
+    /// Whether a `mem` is a descriptor's, or a pointer that no update can change unseen, as one of several fields could be.
+    fn leads_to_array(&self, memory: &Expression, at: usize) -> bool {
+        let name = memory.name().unwrap_or_default();
+        let is_whole = regex!(r"^(\w+(\.\d+)?|\*?\.omp_data_i\w*\(D\)(\.|->)[\w.]+)$").is_match(name);
+        // Fortran has no arithmetic of pointers.
+        memory.has_flag('f') && (is_whole || self.code.is_fortran(at))
+            || merges::is_descriptors(name, self.code.statements(at))
     }
 
     /// The copy of a block, which these instructions may follow.

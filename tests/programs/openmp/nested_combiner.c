@@ -5,9 +5,7 @@ typedef struct { double samples[100], total; } Image;
 
 static void add(Image *into, const Image *from) {
     double total = 0;
-#ifndef SERIAL
 #pragma omp parallel for reduction(+ : total)
-#endif
     for (int i = 0; i < 100; i++) total += into->samples[i] += from->samples[i];
     into->total = total;
 }

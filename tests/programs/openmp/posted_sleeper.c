@@ -23,14 +23,14 @@ static long enough_passes(void) {
     return trial[5] * 10;
 }
 
-int main(int argc, char **argv) {
+int main(void) {
 #pragma omp parallel for
     for (int i = 0; i < SAMPLES; i++) part[i] = 1;
     long passes = enough_passes();
     pthread_t thread;
     pthread_create(&thread, NULL, helper, NULL);
     usleep(300000);
-    for (int i = 0; i < (argc > 1 ? 0 : 200); i++) {
+    for (int i = 0; i < 200; i++) {
         pthread_mutex_lock(&log_lock);
         lines++;
         pthread_mutex_unlock(&log_lock);
