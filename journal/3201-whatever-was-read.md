@@ -24,6 +24,8 @@ To run anew, the members give the end up for the start by `Order::Rewind`, and v
 |---|---|
 | A look's time of modification should count | A test that touches its gate again was refused. Only kinds and lengths count |
 | Workers tell of their variables when they leave | `exit` ends a job without that. They now tell of new ones before they next write, or exit |
+| An input is known by the file that its name leads to | To turn a link to a corrected model passed. The name that the program gave is a premise too |
+| An inherited file is recorded as read | It is not, so a finished job kept its answer to `3<parameters`. What the first command was given is kept |
 
 ## Not done
 

@@ -9,7 +9,7 @@ impl Summer {
     fn finished(child: &'static str) -> Self {
         let this = Self(Sandbox::new(), child);
         this.0.compile("tests/programs/summer.c", &[]);
-        this.shell("mkdir shots; echo 1 | tee parameters model original shots/a > input; touch variables");
+        this.shell("mkdir shots; echo 1 | tee parameters model original shots/a > input; touch variables; echo 0 > given");
         this.assert_runs(4);
         this
     }
@@ -22,7 +22,7 @@ impl Summer {
     fn run(&self, option: &str) -> Finished {
         let options = format!("--on-failure restart --failure-timeout 30s --data data {option}");
         let command = format!("./lockclock run {options} -- ./summer parameters {}", self.1);
-        self.0.shell(&format!("exec env $(cat variables) {command} < input >> output")).finish()
+        self.0.shell(&format!("exec env $(cat variables) {command} 3< given < input >> output")).finish()
     }
 
     #[track_caller]
@@ -70,8 +70,11 @@ fn a_finished_job_runs_anew_once_an_input_has_changed() {
         ("echo 1 > shots/b", "shots has changed", 8),
         ("echo 2 > input", "another standard input", 9),
         ("echo ADDEND_1=1 > variables", "ADDEND_1 has changed", 10),
+        ("echo 1 > given", "descriptor 3 has changed", 11),
+        ("mv extra one; ln -s one extra; echo 2 > one; echo 3 > two", "extra has changed", 12),
+        ("ln -sf two extra", "extra has changed", 13),
     ]);
-    assert_eq!(job.shell("wc -l < output"), "8\n");
+    assert_eq!(job.shell("wc -l < output"), "11\n");
 }
 
 #[test]

@@ -235,7 +235,7 @@ fn an_input_counts_though_it_is_read_again_or_hidden_or_young_or_one_of_many_or_
     let script = r#"
 import os, time
 [open(f"shots/{it}").read() for it in range(1500)]
-open("again").read(), open(".hidden").read(), open("touched").read()
+open("again").read(), open(".hidden").read(), open("touched").read(), open("linked").read()
 os.write(2, b"begun\n")
 while not os.path.exists("later"):
     time.sleep(0.02)
@@ -249,7 +249,7 @@ while not os.path.exists("go"):
     let sandbox = Sandbox::new();
     let shell = |script: &str| sandbox.shell(script).finish().success();
     shell(&format!(
-        "cat > shot.py <<'END'\n{script}\nEND\nmkdir shots; echo 40 | tee again .hidden touched after
+        "cat > shot.py <<'END'\n{script}\nEND\nmkdir shots; echo 40 | tee again .hidden touched after old; echo 50 > new; ln -s old linked
         for shot in $(seq 0 1499); do echo 40 > shots/$shot; done"
     ));
     let job = start(&sandbox, "", "");
@@ -267,6 +267,9 @@ while not os.path.exists("go"):
         assert!(said.contains(&format!("{file} has changed since the program read it")), "{said}");
         shell(&format!("echo 40 > {file}"));
     }
+    shell("ln -sf new linked");
+    assert!(start(&sandbox, "", "--resume").finish().failure().contains("linked has changed"));
+    shell("ln -sf old linked");
     start(&sandbox, "", "--resume").finish().success();
 }
 

@@ -19,7 +19,9 @@ pub struct Premises {
     pub unsteady: BTreeSet<Place>,
     /// The last answer to what it has asked about other names. These count only once it has ended.
     pub looks: BTreeMap<(Place, Question), Answer>,
-    /// Whether it may have taken in what nobody has seen, as by a child that was not watched. So does this.
+    /// The files that its first command was given open for reading, by machine and descriptor. So do these.
+    pub given: BTreeMap<(u16, i32), Version>,
+    /// Whether it may have taken in what nobody has seen, as by a child that was not watched. And this.
     pub has_unknown_inputs: bool,
     /// Where each name among its arguments has led on its first machine.
     pub targets: BTreeMap<OsString, OsString>,
@@ -37,6 +39,7 @@ impl Premises {
         self.has_unknown_inputs |= other.has_unknown_inputs;
         self.unsteady.extend(other.unsteady);
         self.looks.extend(other.looks);
+        self.given.extend(other.given);
         self.targets.extend(other.targets);
         self.variables.extend(other.variables);
         self.asked.extend(other.asked);

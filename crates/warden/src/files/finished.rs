@@ -3,6 +3,7 @@
 //! Why it is safe. To run the program anew is always right, since a native command would. So whatever it has read, looked for or written
 //! counts, and whatever is in doubt has changed.
 
+use super::given;
 use super::looks::{answer_of, list};
 use super::premises::{self, is_among_users_files};
 use super::written::may_differ;
@@ -31,6 +32,12 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     let own =
         BTreeSet::from_iter(files.keys().map(Place::path).chain(ends.iter().map(|it| &**it)).chain(data));
     let mut looks = then.looks.iter().filter(|((place, _), _)| is_here(place) && !own.contains(place.path()));
+    let (machine, given) = (term.me().machine, given::versions(&given::describe(term.me().machine)));
+    let is_same =
+        |(key, then): &(&_, &_)| given.get(*key).is_some_and(|now| premises::may_be_same(then, now));
+    if let Some(((_, number), _)) = then.given.iter().filter(|it| it.0.0 == machine).find(|it| !is_same(it)) {
+        return Some(format!("what it is given as descriptor {number} has changed"));
+    }
     let path = (then.unsteady.first().map(|it| it.path().into()))
         .or_else(|| premises::changed_source(term, setting, heritage))
         .or_else(|| outputs.find(|(place, it)| is_changed(place.path(), it)).map(|it| it.0.path().into()))

@@ -6,6 +6,7 @@ use super::versions::{begins_with, has_time_of, is_untouched, version_of};
 use lockclock_protocol::restart::{Peer, Record, UndoLog, Version};
 use lockclock_sys::descriptor::passed_on;
 use rustix::fs::{OFlags, fcntl_getfl};
+use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,15 @@ pub fn describe(machine: u16) -> Vec<Record> {
         Some(Record::Given { machine, number, name: name.into(), version: version_of(&link(number))? })
     };
     inputs.filter_map(|file| describe(file.as_raw_fd())).collect()
+}
+
+/// What such records say, by machine and descriptor.
+pub fn versions<'a>(records: impl IntoIterator<Item = &'a Record>) -> BTreeMap<(u16, i32), Version> {
+    let version = |record: &Record| match *record {
+        Record::Given { machine, number, version, .. } => Some(((machine, number), version)),
+        _ => None,
+    };
+    records.into_iter().filter_map(version).collect()
 }
 
 fn has_changed(own: &Own, path: &Path, then: &Version) -> io::Result<bool> {

@@ -15,7 +15,7 @@ use lockclock_launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{
-    Answer, Driver, Heritage, Place, Premises, Question, Reading, Record, UndoLog, Version,
+    Answer, Driver, Heritage, Place, Premises, Question, Reading, Record, Seen, UndoLog, Version,
 };
 use lockclock_sys::warden::{is_installed, marks_of_variable};
 use memchr::memmem;
@@ -102,6 +102,8 @@ pub fn gather(
             premises.targets.insert(name.into(), target);
         }
         premises.variables = variables(setting);
+        premises.given = earlier.given.clone();
+        premises.given.extend(super::given::versions(undo.records()));
     }
     premises
 }
@@ -124,7 +126,7 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
 
     /// Whether the job itself, or a child of it, has changed this since the last checkpoint.
     fn is_own(&self, place: &Place) -> bool {
-        self.own.has_logged(place.path()) || self.own.children.have_left(place.path())
+        is_own(self.own, place.path())
     }
 
     fn was_known(&self, place: &Place) -> bool {
@@ -142,7 +144,7 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     }
 
     fn note_unsteady(&mut self, place: &Place) {
-        if !self.is_own(place) && self.premises.unsteady.len() < MAX_UNSTEADY {
+        if self.premises.unsteady.len() < MAX_UNSTEADY && !self.is_own(place) {
             self.premises.unsteady.insert(place.clone());
         }
     }
@@ -154,25 +156,34 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
         self.premises.add_source(place, version);
     }
 
+    /// For an input that no argument names.
+    fn add_unnamed(&mut self, place: Place, version: Version, seen: &Seen) {
+        let is_ours = (self.answers_for)(&place) || seen.disks == self.disks && !self.was_known(&place);
+        if !is_ours || !is_among_users_files(place.path()) {
+            return;
+        }
+        if self.premises.sources.len() < MAX_SOURCES || self.premises.sources.contains_key(&place) {
+            self.add(place, version);
+        } else {
+            (self.premises.has_more_sources, self.premises.has_unknown_inputs) = (true, true);
+        }
+    }
+
     fn add_readings(&mut self, undo: &UndoLog) {
         let names = self.now.keys().flat_map(path::absolute);
         let named = BTreeSet::from_iter(names.chain(self.now.values().cloned()));
-        for Reading { place, target, version, seen, .. } in readings(undo.outstanding()) {
+        for Reading { place, links, target, version, seen, .. } in readings(undo.outstanding()) {
             let (at, target) =
                 (|path: &Path| Place { disks: place.disks, path: path.into() }, Path::new(target));
             if named.contains(target) || named.contains(place.path()) || is_own_module(target) {
                 self.add(at(target), *version);
             } else if let Some(module) = module_of(target).filter(|it| is_own_module(it)) {
                 version_of(&module).into_iter().for_each(|version| self.add(at(&module), version));
-            } else if is_among_users_files(target)
-                && ((self.answers_for)(&at(target))
-                    || seen.disks == self.disks && !self.was_known(&at(target)))
-            {
-                let sources = &self.premises.sources;
-                if sources.len() < MAX_SOURCES || sources.contains_key(&at(target)) {
-                    self.add(at(target), *version);
-                } else {
-                    (self.premises.has_more_sources, self.premises.has_unknown_inputs) = (true, true);
+            } else if is_among_users_files(target) {
+                self.add_unnamed(at(target), *version, seen);
+                // A link on the way may be turned.
+                if !links.is_empty() {
+                    self.add_unnamed(place.clone(), *version, seen);
                 }
             }
         }
@@ -190,7 +201,7 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
                 }
                 return true;
             }
-            let is_due = index % turns == turn % turns || self.is_own(place);
+            let is_due = index % turns == turn % turns || self.own.has_logged(place.path());
             if is_due && has_changed(place.path(), then) {
                 self.note_unsteady(place);
                 return false;
@@ -212,7 +223,9 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
             _ => None,
         });
         for (place, question, answer) in earlier.filter(|it| (self.answers_for)(it.0)).chain(new) {
-            if matches!(answer, Answer::Entries(_)) || !self.is_own(place) {
+            if matches!(answer, Answer::Entries(_))
+                || !self.own.has_logged(place.path()) && !self.own.children.have_left(place.path())
+            {
                 self.premises.looks.insert((place.clone(), question), answer.clone());
             }
         }
@@ -230,8 +243,15 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     }
 }
 
+/// Whether the job itself, or a child of it, has changed since the last checkpoint what a name leads to, or the way there.
+fn is_own(own: &Own, path: &Path) -> bool {
+    let has_changed = |it: &Path| own.has_logged(it) || own.children.have_left(it);
+    has_changed(path)
+        || path.canonicalize().is_ok_and(|it| it != path && (has_changed(&it) || has_turned(own, path)))
+}
+
 /// Whether nothing shows that they have other bytes.
-fn may_be_same(one: &Version, other: &Version) -> bool {
+pub(super) fn may_be_same(one: &Version, other: &Version) -> bool {
     (one.length, one.samples) == (other.length, other.samples)
         && one.whole.zip(other.whole).map_or(one.modified == other.modified, |(one, other)| one == other)
 }
@@ -343,28 +363,30 @@ pub(super) fn changed_source(
     Heritage { manifest, undo }: &Heritage,
 ) -> Option<PathBuf> {
     let (own, now) = (Own::of(undo), targets(setting));
+    let written = BTreeSet::from_iter(manifest.files.keys().map(Place::path));
     // What the job has read or changed since the checkpoint is judged by the log.
-    let read = BTreeSet::from_iter(readings(undo.records()).map(|it| &it.target));
+    let read = BTreeSet::from_iter(readings(undo.records()).flat_map(|it| [&it.target, &it.place.path]));
     manifest.premises.sources.iter().find_map(|(place, version)| {
         let is_kept_up = |status: fs::Metadata| {
             own.has_linked(&status)
-                || own.children.have_left(place.path())
+                || is_own(&own, place.path())
+                || place.path().canonicalize().is_ok_and(|it| written.contains(&*it))
                 || status.len() > version.length
                     && manifest.ending.is_none()
                     && begins_with(place.path(), version).is_ok_and(|it| it != Some(false))
         };
-        if !is_seen_by(term, place)
-            || read.contains(&place.path)
-            || own.has_logged(place.path())
-            || !is_named(place.path(), &manifest.premises, &now)
-                && fs::metadata(place.path()).is_ok_and(is_kept_up)
-        {
+        if !is_seen_by(term, place) || read.contains(&place.path) || own.has_logged(place.path()) {
             return None;
         }
         let arguments = manifest.premises.targets.iter().filter(|it| *it.1 == place.path);
         let links = arguments.map(|it| PathBuf::from(it.0)).filter(|it| !has_turned(&own, it));
         // One that is gone or closed, as a staged input may be, asks no other question.
-        iter::once(place.path().to_owned()).chain(links).find(|it| differs(it, version).unwrap_or(false))
+        let changed =
+            iter::once(place.path().to_owned()).chain(links).find(|it| differs(it, version).unwrap_or(false));
+        changed.filter(|_| {
+            is_named(place.path(), &manifest.premises, &now)
+                || !fs::metadata(place.path()).is_ok_and(is_kept_up)
+        })
     })
 }
 
