@@ -51,6 +51,22 @@ pub struct Piece {
     rest: Option<(Vec<Key>, BTreeMap<WorkerId, ByteBuf>)>,
 }
 
+impl Piece {
+    pub(super) fn checkpoint(&self) -> CheckpointId {
+        self.id.0
+    }
+
+    /// Whether it is of a parcel, and not of a share.
+    pub fn is_parcel(&self) -> bool {
+        self.id.1 >= FIRST_PARCEL
+    }
+
+    /// The share that its receiver must have.
+    pub fn base(&self) -> Option<ShareId> {
+        self.base.map(|it| (it, self.id.1))
+    }
+}
+
 /// A page's bytes, which are copied only as they are sent. So pieces that wait for the network take no room.
 #[derive(Clone, PartialEq)]
 #[expect(
@@ -174,8 +190,13 @@ impl Shares {
         self.whole.insert(id, share);
     }
 
-    pub(super) fn remove(&mut self, id: ShareId) {
-        self.whole.remove(&id);
+    pub(super) fn remove(&mut self, id: ShareId) -> Option<Arc<Share>> {
+        self.whole.remove(&id)
+    }
+
+    pub(super) fn remove_all(&mut self, checkpoint: CheckpointId) {
+        planted::bug!(DraftDroppedWithCheckpoint => self.whole.clear());
+        self.whole.retain(|id, _| id.0 != checkpoint);
     }
 
     /// Gives those of one attempt, and drops any of an earlier.
