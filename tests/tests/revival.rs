@@ -159,6 +159,7 @@ impl Play {
 fn a_command_in_the_background_puts_checkpoints_off() {
     let play = Play::start(OFTEN, "background");
     await_words(&play.job, "runs in the background");
+    await_words(&play.job, "--rerun-children lets it go back");
     play.assert_right();
 }
 
