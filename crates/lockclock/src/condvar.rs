@@ -34,6 +34,8 @@ impl Condvar {
     /// # Errors
     /// [`Error::TimedOut`], with the mutex held again, or [`Error::NotHeld`].
     pub fn wait_raw(&self, mutex: &RawMutex, patience: Option<Duration>) -> Result<(), Error> {
+        // SAFETY: the word has no other use.
+        unsafe { runtime::conds::note_wait(self.0.as_ptr(), mutex.id()) };
         let wait = Call::Wait { cond: self.id(), lock: mutex.id(), publishes: true };
         let outcome = runtime::call_until(wait, patience.map(Deadline::after)).map(drop);
         if outcome != Err(Error::NotHeld) {
@@ -53,6 +55,9 @@ impl Condvar {
     }
 
     fn notify(&self, all: bool) {
+        let publish = || _ = runtime::call(Call::Publish).expect("a publication is never refused");
+        // SAFETY: the word has no other use.
+        unsafe { runtime::conds::before_signal(self.0.as_ptr(), publish) };
         runtime::call(Call::Signal { cond: self.id(), all, publishes: true })
             .expect("a signal is never refused");
     }

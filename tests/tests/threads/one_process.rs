@@ -119,3 +119,8 @@ fn a_child_that_waits_for_its_parent_before_exec_stops_the_job() {
 fn a_threads_signalfd_shows_the_signals_that_are_sent_to_the_program() {
     Program::new("one_process.c").compare("", "signal_file").success();
 }
+
+#[test]
+fn a_signal_under_another_mutex_publishes() {
+    Program::new("signal_under_another_mutex.c").compare("", "").success();
+}

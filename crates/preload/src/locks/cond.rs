@@ -1,4 +1,4 @@
-//! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
+//! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock and its waiters' mutex.
 
 use super::inherited::by_libc;
 use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock, refuses_stranger};
@@ -9,10 +9,9 @@ use crate::base::interposers::interposers;
 use crate::base::patience::{Patience, deadline};
 use crate::base::stores::settle;
 use crate::restart::{self, owners};
-use crate::synchronisation::{synchronise, synchronise_until};
+use crate::synchronisation::{publish, synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
-use lockclock::runtime::{self, Deadline};
-use lockclock_memory::Address;
+use lockclock::runtime::{self, Deadline, conds};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::{CondId, LockId};
 
@@ -26,16 +25,21 @@ fn clock_of(cond: Cond) -> *mut clockid_t {
     cond.cast()
 }
 
+fn mutex_of(cond: Cond) -> *mut u64 {
+    cond.cast::<u64>().wrapping_add(1)
+}
+
 /// # Safety
 /// `mutex` must be good for `pthread_mutex_lock`.
-unsafe fn wait(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
+unsafe fn wait(cond: Cond, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
     // SAFETY: the caller's promise, and it has nothing to drop.
     unsafe { runtime::cancellation::point(|| await_signal(cond, mutex, deadline)) }
 }
 
 /// # Safety
 /// As above.
-unsafe fn await_signal(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
+unsafe fn await_signal(variable: Cond, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
+    let cond = name_of(variable);
     let wait = |lock, publishes| {
         status(synchronise_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
     };
@@ -43,6 +47,10 @@ unsafe fn await_signal(cond: Address, mutex: Mutex, deadline: Option<Deadline>) 
         return libc::EPERM;
     } else if is_shared(mutex) {
         let lock = LockId(name_of(mutex));
+        if is_shared(variable) {
+            // SAFETY: the word is the caller's variable's.
+            unsafe { conds::note_wait(mutex_of(variable), lock) };
+        }
         return match wait(lock, true) {
             libc::EPERM => libc::EPERM,
             outcome => stalled::admit(lock, Kind::Mutex, Patience::Endless)
@@ -65,8 +73,12 @@ unsafe fn await_signal(cond: Address, mutex: Mutex, deadline: Option<Deadline>) 
     result
 }
 
-fn signal(cond: Address, all: bool) -> c_int {
-    status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
+/// # Safety
+/// `cond` must be a shared variable.
+unsafe fn signal(cond: Cond, all: bool) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe { conds::before_signal(mutex_of(cond), publish) };
+    status(synchronise(Call::Signal { cond: CondId(name_of(cond)), all, publishes: true }))
 }
 
 /// The clock of a variable that may be private, and so libc's.
@@ -92,13 +104,14 @@ interposers! {
             libc::pthread_condattr_getclock(attributes, &mut clock);
         }
         settle(clock_of(cond), clock);
+        settle(mutex_of(cond), 0);
         0
     };
     fn [pthread_cond_destroy](cond: Cond) -> c_int as real => if is_shared(cond) { 0 } else { by_libc(cond, || real(cond)) };
     fn [pthread_cond_signal](cond: Cond) -> c_int as real
-        => if is_shared(cond) { signal(name_of(cond), false) } else { by_libc(cond, || real(cond)) };
+        => if is_shared(cond) { signal(cond, false) } else { by_libc(cond, || real(cond)) };
     fn [pthread_cond_broadcast](cond: Cond) -> c_int as real
-        => if is_shared(cond) { signal(name_of(cond), true) } else { by_libc(cond, || real(cond)) };
+        => if is_shared(cond) { signal(cond, true) } else { by_libc(cond, || real(cond)) };
     fn [pthread_cond_wait](cond: Cond, mutex: Mutex) -> c_int as real where is_seen(cond, mutex) => {
         if !is_shared(cond) && !is_shared(mutex) {
             return owners::waiting(mutex, || real(cond, mutex));
@@ -107,7 +120,7 @@ interposers! {
                 "no other worker can signal the private condition variable at {cond:p}; put it beside its mutex"
             ));
         }
-        wait(name_of(cond), mutex, None)
+        wait(cond, mutex, None)
     };
     fn [pthread_cond_timedwait](cond: Cond, mutex: Mutex, moment: *const timespec) -> c_int as real
         where is_seen(cond, mutex) => match is_shared(cond) || is_shared(mutex) {
@@ -117,7 +130,7 @@ interposers! {
     /// With a private variable this is a sleep, since signals to it go to libc.
     fn [pthread_cond_clockwait](cond: Cond, mutex: Mutex, clock: clockid_t, moment: *const timespec) -> c_int as real
         where is_seen(cond, mutex) => match is_shared(cond) || is_shared(mutex) {
-            true => deadline(clock, *moment).map_or(libc::EINVAL, |deadline| wait(name_of(cond), mutex, Some(deadline))),
+            true => deadline(clock, *moment).map_or(libc::EINVAL, |deadline| wait(cond, mutex, Some(deadline))),
             false => owners::waiting(mutex, || real(cond, mutex, clock, moment)),
         };
 }
