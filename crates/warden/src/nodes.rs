@@ -151,8 +151,8 @@ impl Running {
         })
     }
 
-    pub fn set_memory_aside(&self, is_so: bool) {
-        let order = Order::SetMemoryAside(is_so);
+    pub fn claim(&self, claim: lockclock_protocol::restart::Claim) {
+        let order = Order::Claim(claim);
         self.slots().for_each(|slot| Borrowed::with(&self.local, |local| local.insist(slot, &order)));
     }
 
@@ -357,9 +357,7 @@ impl Sink for Tap {
                 // If the incarnation is over, the next finds that again.
                 return drop(self.term.with(|state| state.logic.leave_at_once(cause)));
             }
-            News::Notice(Notice::Crowded) => {
-                return drop(self.term.send(self.term.initiator(), Note::Crowded));
-            }
+            News::Notice(Notice::Crowded) => return drop(self.term.change(|state| state.handle_crowding())),
             // Their machines may be cut off from this one alone, which no monitor can see.
             News::Notice(Notice::Snapshot(ref own)) if own.slot == slot => {
                 for member in own.status.out_of_reach.iter().map(|&it| member_with(&self.term, it)) {
@@ -378,7 +376,7 @@ impl Sink for Tap {
                 News::Notice(Notice::Started { worker, pid }) => _ = nodes.workers.insert(*pid, *worker),
                 News::Notice(Notice::Exited { worker, .. }) => nodes.workers.retain(|_, it| it != worker),
                 News::Notice(Notice::ChoreDone(findings, image)) => {
-                    nodes.chores_done.push((findings.clone(), image.clone()))
+                    nodes.chores_done.push((Findings::clone(findings), image.clone()))
                 }
                 News::Notice(Notice::Ended(ending)) => {
                     _ = state.logic.run.ending.get_or_insert(ending.clone())

@@ -10,13 +10,17 @@
 //! So does an unfinished line, at any time, if they would keep that to themselves.
 
 mod best_effort;
+mod draft;
 mod exposure;
+mod haste;
 mod opening;
 mod output;
 mod regroup;
+mod room;
 mod salvage;
 
-use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent, pages_of};
+use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent};
+use super::interruption::{IS_TOO_SLOW, is_cancellation};
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -41,8 +45,13 @@ const RUN_PER_FIRST_COST: u32 = 8;
 /// at the latest.
 const GUESSED_RATE: f64 = 200e6;
 const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
+/// Each is begun early enough to be whole when the last is this old, unless the job would then run less than so many times as long as it pauses.
+const MOST_AT_RISK: Duration = Duration::from_secs(60);
+const LEAST_RUN_PER_PAUSE: u32 = 16;
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
+/// With `--data` that time begins again at each new record of the undo log, for so long in all.
+const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
@@ -76,8 +85,16 @@ struct Initiator<'a, D> {
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
+    /// How long the workers stood still for the last attempt.
+    last_pause: Duration,
+    /// How many machines the job's checkpoints need, as far as that attempt could tell.
+    machines_needed: u64,
     /// Whether output waits in the manifest for a new head.
     awaits_reader: bool,
+    /// As in the last [`Order::AllowSpills`].
+    allows_spills: bool,
+    /// The checkpoint of which the user has been told that it has fewer copies.
+    short_of_copies: Option<CheckpointId>,
 }
 
 /// Conducts one incarnation, until it or the job is over.
@@ -92,7 +109,11 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
+        last_pause: Duration::ZERO,
+        machines_needed: 0,
         awaits_reader: false,
+        allows_spills: false,
+        short_of_copies: None,
     };
     initiator.begin().await?;
     initiator.run().await
@@ -106,6 +127,14 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
 /// How many of the last bytes of output are neither in a whole line nor in a whole piece of one.
 fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
+}
+
+/// The longest that the job may run after an attempt which took so long in all, and paused it for so long.
+fn longest_run(length: Duration, pause: Duration, is_whole: bool) -> Duration {
+    // That checkpoint is as old as its attempt was long, and the next attempt may take a little longer.
+    let in_time = MOST_AT_RISK.saturating_sub(2 * length + length / 4);
+    let least = if is_whole { MIN_INTERVAL } else { length.max(MIN_INTERVAL) };
+    in_time.max(pause * LEAST_RUN_PER_PAUSE).max(least)
 }
 
 /// What the job has written and what it has taken in, from each member's part.
@@ -132,14 +161,19 @@ fn is_imposed(ending: &Ending) -> bool {
 impl<D: Driver> Initiator<'_, D> {
     /// Gives every member an order, and gives their reports in order.
     async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
-        let start = self.term.now();
-        self.term.broadcast(Note::Order(order.clone()))?;
-        let count = self.term.incarnation().members.len();
-        let all = |state: &mut State| {
-            (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))
-        };
-        let reports = self.term.until(all).await?.into_values();
-        debug!(order = <&str>::from(&order), took = ?(self.term.now() - start), "every member has reported");
+        let (name, start) = (<&str>::from(&order), self.term.now());
+        self.term.broadcast(Note::Order(order))?;
+        self.term.until(|state| self.is_answered(state).then_some(())).await?;
+        self.take_reports(name, start)
+    }
+
+    fn is_answered(&self, state: &State) -> bool {
+        state.run.reports.len() == self.term.incarnation().members.len()
+    }
+
+    fn take_reports(&self, order: &str, start: Duration) -> Result<Outcome<Vec<Report>>, Over> {
+        let reports = self.term.change(|state| std::mem::take(&mut state.run.reports))?.into_values();
+        debug!(order, took = ?(self.term.now() - start), "every member has reported");
         Ok(reports.map(|mut report| report.obstacle.take().map_or(Ok(report), Err)).collect())
     }
 
@@ -251,7 +285,13 @@ impl<D: Driver> Initiator<'_, D> {
             if matches!(order, Order::Go) && self.is_in_section()? {
                 self.tell_of_restart(&cause);
             }
-            let Err(what) = self.ask(order).await? else { continue };
+            let what = match self.ask(order).await? {
+                Ok(reports) => {
+                    self.note_launch(&reports).await?;
+                    continue;
+                }
+                Err(what) => what,
+            };
             if what == HAS_ENDED {
                 // A worker may have been killed, and only its own member knows. That one does not answer, but votes.
                 let _ = self.ask(Order::Finish).await?;
@@ -321,7 +361,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.term.say(if is_lossless { Remark::Regrouped(cost) } else { Remark::Restart(cause, cost) })
     }
 
-    fn announce(&self, cause: &str) -> Result<(), Over> {
+    fn announce(&mut self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
         match &manifest.ending {
             Some(ending) if manifest.id.founder != term.incarnation().founder.boot => {
@@ -332,6 +372,7 @@ impl<D: Driver> Initiator<'_, D> {
         }
         if term.incarnation().lacks_copies(rules.job.copies.into()) {
             term.say(Remark::FewerCopies);
+            self.short_of_copies = Some(manifest.id);
         }
         Ok(())
     }
@@ -344,6 +385,7 @@ impl<D: Driver> Initiator<'_, D> {
             let (start, timeout) = (term.now(), rules.job.failure_timeout);
             let is_wanted = |state: &mut State| {
                 let is_full = state.run.has_many_readings
+                    || state.run.is_output_full()
                     || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
@@ -374,7 +416,9 @@ impl<D: Driver> Initiator<'_, D> {
             let had_none = self.manifest.cost.count == self.early.count;
             // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
             if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
-                let due = begun + MAX_FIRST_INTERVAL.min(self.guess_cost().await? * RUN_PER_COST);
+                let guess = self.guess_cost().await?;
+                let due = begun
+                    + MAX_FIRST_INTERVAL.min(guess * RUN_PER_COST).min(MOST_AT_RISK.saturating_sub(guess));
                 if term.now() < due {
                     interval = MIN_INTERVAL.max(due.saturating_sub(term.now()));
                     continue;
@@ -385,12 +429,18 @@ impl<D: Driver> Initiator<'_, D> {
             let is_whole = self.attempt(false).await?.is_ok();
             // Sending goes on beside the program, but one that needs the network itself then hardly moves.
             let cost = term.now() - start;
-            self.early.charge(term.now(), cost, is_whole);
+            let longest = longest_run(cost, self.last_pause, is_whole);
+            self.early.charge(term.now(), cost, is_whole, longest);
+            if !is_whole {
+                self.bound_output().await?;
+            }
             let run = cost * if had_none && is_whole { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = match rules.every {
                 Some(every) => every,
-                None if run <= interval * MAX_GROWTH => MIN_INTERVAL.max(run),
-                None => run.min((self.guess_cost().await? * RUN_PER_COST).max(interval * MAX_GROWTH)),
+                None if run <= interval * MAX_GROWTH => run.clamp(MIN_INTERVAL, longest),
+                None => {
+                    run.min(longest).min((self.guess_cost().await? * RUN_PER_COST).max(interval * MAX_GROWTH))
+                }
             };
         }
     }
@@ -401,7 +451,8 @@ impl<D: Driver> Initiator<'_, D> {
         for &member in &term.incarnation().members[1..] {
             term.send(member, Note::Adjourn(Termination::Command))?;
         }
-        while let Err(what) = self.attempt(true).await? {
+        while term.change(|state| self.time_left(state) != Some(Duration::ZERO))? {
+            let Err(what) = self.attempt(true).await? else { return self.adjourn(true).await };
             if let Some(ending) = term.watch(ADJOURNING_GAP, |state| state.run.ending.clone()).await? {
                 return self.finish(ending).await;
             }
@@ -410,12 +461,15 @@ impl<D: Driver> Initiator<'_, D> {
                 return self.adjourn(false).await;
             }
         }
-        self.adjourn(true).await
+        self.warn(IS_TOO_SLOW.into());
+        self.adjourn(false).await
     }
 
     /// What the first checkpoint would cost now.
-    async fn guess_cost(&self) -> Result<Duration, Over> {
-        let bytes = heaviest_load(&self.ask(Order::Weigh).await?.unwrap_or_default()) * PAGE_SIZE;
+    async fn guess_cost(&mut self) -> Result<Duration, Over> {
+        let reports = self.ask(Order::Weigh).await?.unwrap_or_default();
+        self.compare_rooms(&reports).await?;
+        let bytes = heaviest_load(&reports) * PAGE_SIZE;
         Ok(Duration::from_secs_f64(bytes as f64 / GUESSED_RATE))
     }
 
@@ -631,7 +685,7 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Tries to take a checkpoint. The user is warned of what is in its way, unless it `is_last` and will be tried again.
     async fn attempt(&mut self, is_last: bool) -> Result<Outcome<()>, Over> {
-        match self.take_checkpoint(is_last, !is_last).await {
+        match self.take_checkpoint(is_last, !is_last || !self.news()?.1).await {
             Ok(()) => self.note_attempt(None).map(Ok),
             Err(Failure::Over) => Err(Over),
             Err(Failure::Obstacle(what)) => {
@@ -640,7 +694,7 @@ impl<D: Driver> Initiator<'_, D> {
                 }
                 let _ = self.ask(Order::Abandon).await?;
                 self.note_attempt(Some(&what))?;
-                if !is_last && self.news()?.0.is_none() && what != HAS_ENDED {
+                if !is_last && self.news()? == (None, false) && what != HAS_ENDED {
                     self.warn(what.clone());
                 }
                 Ok(Err(what))
@@ -653,12 +707,13 @@ impl<D: Driver> Initiator<'_, D> {
     async fn take_checkpoint(&mut self, is_last: bool, may_draft: bool) -> Result<(), Failure> {
         let start = self.term.now();
         let mut drafting = Duration::ZERO;
-        let cut = self.cut(may_draft, &mut drafting).await;
+        let cut = self.cut(is_last, may_draft, &mut drafting).await;
         if !is_last {
             let _ = self.ask(Order::Go).await?;
         }
-        let ((manifest, output), pause) = (cut?, self.term.now() - start - drafting);
-        let manifest = self.store(manifest, pause).await?;
+        self.last_pause = self.term.now() - start - drafting;
+        let ((manifest, output), pause) = (cut?, self.last_pause);
+        let manifest = self.store(manifest, pause, is_last).await?;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
         self.commit(manifest, output).await?;
         info!(count, ?pause, ?drafting, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
@@ -666,8 +721,15 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
-    async fn store(&self, manifest: Manifest, pause: Duration) -> Result<Manifest, Failure> {
-        let reports = self.ask(Order::Compose).await?.map_err(|what| self.term.stop(what))?;
+    async fn store(&self, manifest: Manifest, pause: Duration, is_last: bool) -> Result<Manifest, Failure> {
+        let judge = |what: String| match what == HAS_ENDED
+            || what.ends_with(HAS_SEEN_SIGTERM)
+            || is_cancellation(&what)
+        {
+            true => Failure::Obstacle(what),
+            false => self.term.stop(what).into(),
+        };
+        let reports = self.ask(Order::Compose).await?.map_err(judge)?;
         let deliveries = || reports.iter().flat_map(|it| &it.bytes_for);
         let bytes_for = |member| deliveries().filter(|it| it.0 == member).map(|it| it.1).sum::<u64>();
         let members = &self.term.incarnation().members;
@@ -679,13 +741,8 @@ impl<D: Driver> Initiator<'_, D> {
         let cost =
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
-        match self.ask(Order::Store).await? {
-            Ok(_) => Ok(Manifest { cost, workers, ..manifest }),
-            Err(what) if what == HAS_ENDED || what.ends_with(HAS_SEEN_SIGTERM) => {
-                Err(Failure::Obstacle(what))
-            }
-            Err(what) => Err(self.term.stop(what).into()),
-        }
+        self.ask_in_time(Order::Store, is_last).await?.map_err(judge)?;
+        Ok(Manifest { cost, workers, ..manifest })
     }
 
     /// Stops the workers, and has all that they wrote published. Gives the start of a manifest, and the members' reports.
@@ -706,30 +763,46 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// Stops the workers, and has each member read its local checkpoint. Gives the manifest, and how much output it covers.
     /// If it `may_draft`, the workers may run for some time in between, which is told in `drafting`.
-    async fn cut(&mut self, may_draft: bool, drafting: &mut Duration) -> Result<(Manifest, usize), Failure> {
+    async fn cut(
+        &mut self,
+        is_last: bool,
+        may_draft: bool,
+        drafting: &mut Duration,
+    ) -> Result<(Manifest, usize), Failure> {
         let job = self.term.rules().job;
         let (mut manifest, mut reports) = self.prepare().await?;
+        self.compare_rooms(&reports).await?;
+        self.count_machines(&reports);
         let mut dealt = deal_pages(&reports, 0, job.copies);
         if may_draft && let Some(draft) = draft_of(&dealt, &reports, job.limits.drafted_pages) {
             let _ = self.ask(Order::Go).await?;
-            let (start, drafted) = (self.term.now(), pages_of(&draft).len());
-            self.ask(Order::Draft(draft)).await?.map_err(Failure::Obstacle)?;
+            let start = self.term.now();
+            let outcome = self.draft(draft, is_last).await;
             *drafting = self.term.now() - start;
+            let (drafted, unread) = outcome?;
             (manifest, reports) = self.prepare().await?;
+            for (report, pages) in reports.iter_mut().zip(unread) {
+                planted::bug!(UnreadDraftForgotten => continue);
+                report.written.add(pages.blocks());
+            }
             dealt = deal_pages(&reports, drafted, job.copies);
         }
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (files, premises) = sum_up(reports);
         let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { savers, input_read, files, premises, ..manifest };
-        self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)).map_err(Failure::Obstacle)
+        self.ask_in_time(Order::Save(dealt), is_last).await?.map_err(Failure::Obstacle)?;
+        Ok((manifest, output))
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
         let (start, mut earlier) = (self.term.now(), Census::default());
-        while self.term.now() - start < self.pause_patience {
+        let (mut progress, mut logged) = (start, 0);
+        while self.term.now() - progress < self.pause_patience {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
+            // Nor can one whose first touch is held.
+            self.make_room().await?;
             let reports = self.ask(Order::Pause).await?.map_err(Failure::Obstacle)?;
             let later = reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join);
             if later.may_lack_arrival() {
@@ -738,6 +811,13 @@ impl<D: Driver> Initiator<'_, D> {
                 return Ok(later);
             }
             earlier = later;
+            // A worker whose call waits in line for the disks cannot stand still either, but that line is getting shorter.
+            let now_logged =
+                self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
+            let may_wait = self.term.rules().has_data && self.term.now() - start < LOGGING_PATIENCE;
+            if std::mem::replace(&mut logged, now_logged) < now_logged && may_wait {
+                progress = self.term.now();
+            }
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
         Err(Failure::Obstacle(format!("{who} did not stand still in time")))
@@ -747,6 +827,16 @@ impl<D: Driver> Initiator<'_, D> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn time_on_the_wire_does_not_put_more_than_a_minute_at_risk() {
+        let seconds = Duration::from_secs;
+        for length in (1..=25).map(seconds) {
+            assert!(2 * length + longest_run(length, Duration::from_millis(100), true) <= MOST_AT_RISK);
+        }
+        assert_eq!(longest_run(seconds(100), seconds(2), true), seconds(32));
+        assert_eq!(longest_run(seconds(100), seconds(2), false), seconds(100));
+    }
 
     #[test]
     fn only_the_last_piece_of_an_unfinished_line_waits() {
