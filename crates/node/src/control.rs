@@ -44,8 +44,8 @@ pub enum Order {
     GiveUp(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
-    /// Whether to leave room for checkpoints.
-    SetMemoryAside(bool),
+    /// What the warden asks of the machine's memory.
+    Claim(lockclock_protocol::restart::Claim),
     /// Pass this on to `main`, or to each rank.
     Signal(UserSignal),
     /// For the first node of a launcher that is apart: tell the other machines of this signal.
@@ -108,7 +108,7 @@ pub enum Notice {
     /// For the user, about something on this machine.
     Trouble(String),
     /// A [`Chore`] is done. The node's image can be opened at this path.
-    ChoreDone(Findings, PathBuf),
+    ChoreDone(Box<Findings>, PathBuf),
     /// A process whose parent had ended has failed, or may have answered SIGTERM with 0.
     OrphanFailed,
     /// The job has ended well, and the node stays for a rank's script that runs on. It says so again and again.
