@@ -31,13 +31,12 @@ Sections that have a posted copy, before and after, summed over GCC 12 and clang
 | Programs | Before | After |
 |---|---|---|
 | The benchmarks `regions`, `solver`, `gradient` and `atomics`, and `rtm_openmp` | 12 | 12 |
-| Those and the tests of posting | 282 | 272 |
+| Those and the tests of posting | 282 | 270 |
 
-All ten are merges with a combiner of the user's. The 60 random combiners are right, in jobs and natively, and so are 400 more in jobs.
+Ten are merges with a combiner of the user's. Two are one merge of `posted_forms.cpp`, in which GCC loads one target before it stores another, at an unknown distance. The 60 random combiners are right, in jobs and natively, and so are 400 more in jobs.
 
 **Two wrong first guesses** each lost a reduction of the compiler's own, which only those counts showed. A pointer is not always the first term of a sum: loops over a Fortran matrix add it to a stride as an integer.
 And clang loads both parts of a complex number before it stores either, so different fields of one struct must count as apart.
 
-## What is still trusted
-
-With GCC, two targets of a merge at an unknown distance are taken for different. That matters only if a combiner loads both before it stores either, and they are one word.
+**A third** was to go on taking a merge's targets for different variables. A combiner that loads two words before it stores either, where they are one word, then gave 9 for 6.
+Now they must be known apart, as a `critical`'s must.

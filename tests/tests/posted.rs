@@ -68,6 +68,7 @@ fn a_program_that_tests_for_exceptions_finds_them() {
 fn a_combiner_that_loads_what_it_updates_takes_the_lock() {
     compare("posted_lists.c", "-DEND=offset", &[""]);
     compare("posted_mean.c", "-lm", &[""]);
+    compare("posted_twins.c", "", &[""]);
 }
 
 #[test]

@@ -268,12 +268,12 @@ impl<'e, 'a> Prover<'e, 'a> {
             || is_allowed && !updates.iter().any(may_be_target)
     }
 
-    /// Whether two targets cannot overlap. A merge's are different variables.
+    /// Whether two targets cannot overlap.
     fn are_apart(&self, path: &Path<'e, 'a>, one: Value<'e, 'a>, other: Value<'e, 'a>) -> bool {
         let is_global = |memory| !path.address(memory).0.contains('%');
         match overlap(path, one, other) {
             Some(overlaps) => !overlaps,
-            None => self.section == Section::Merge || is_global(one) && is_global(other),
+            None => is_global(one) && is_global(other),
         }
     }
 }
