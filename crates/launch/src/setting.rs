@@ -380,6 +380,24 @@ impl Setting {
         self.replacements.get(machine).unwrap_or(&self.cluster.hosts[usize::from(machine)])
     }
 
+    /// The number of that host's rack. One that has come without a rack's name is taken to stand where its place was.
+    pub fn rack_of(&self, machine: u16) -> u16 {
+        let (hosts, rack) = (&self.cluster.hosts, &self.machine(machine).rack);
+        let of_place = |place| self.job.racks.of(lockclock_protocol::Machine(place));
+        if rack.is_none() || hosts[0].rack.is_none() || !self.job.racks.are_known() {
+            return of_place(machine);
+        }
+        // Each machine must find the same number for a rack that the job began without. If two share one, they count as one rack.
+        let unknown = || {
+            0x8000
+                | rack
+                    .iter()
+                    .flat_map(|it| it.bytes())
+                    .fold(0, |sum: u16, it| sum.wrapping_mul(31) ^ u16::from(it))
+        };
+        hosts.iter().position(|it| it.rack == *rack).map_or_else(unknown, |place| of_place(place as u16))
+    }
+
     /// The place of the host that has this name or address.
     pub fn machine_named(&self, name: &str) -> Result<u16, String> {
         let is_it =

@@ -26,6 +26,8 @@ pub struct Claim {
 /// What is known of one signal's latest sending.
 struct Sending {
     signal: UserSignal,
+    /// Those that it has on the machines that have had it.
+    ids: BTreeSet<u64>,
     since: Time,
     /// The first nodes of the machines that have had it.
     receivers: BTreeSet<Slot>,
@@ -71,14 +73,21 @@ impl Sendings {
         self.latest.retain(|&number, it| number != signal.number || !is_over(it));
         let sending = self.latest.entry(signal.number).or_insert(Sending {
             signal,
+            ids: BTreeSet::new(),
             since: now,
             receivers: BTreeSet::new(),
             is_decided: false,
             is_passed_on: false,
         });
         sending.receivers.insert(from);
+        sending.ids.insert(signal.id);
         sending.is_decided |= is_decisive;
         sending
+    }
+
+    /// For each signal's latest sending, the ids that it is known by so far.
+    pub fn ids(&self) -> impl Iterator<Item = &BTreeSet<u64>> {
+        self.latest.values().map(|it| &it.ids)
     }
 
     /// Whether it need not be polled.

@@ -84,6 +84,11 @@ impl FileLock {
         self.bytes.is_none_or(|bytes| bytes == [0, u64::MAX])
     }
 
+    /// Whether it is a writer's, on all that its file may gain.
+    pub fn keeps_appenders_out(self) -> bool {
+        self.is_exclusive && self.bytes.is_none_or(|[_, last]| last == u64::MAX)
+    }
+
     /// Takes it without waiting. False if another has one that conflicts with it.
     pub fn try_take(self, file: BorrowedFd) -> io::Result<bool> {
         let outcome = match self.bytes {

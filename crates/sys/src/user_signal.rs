@@ -6,6 +6,7 @@
 use crate::warden::since_boot;
 use serde::{Deserialize, Serialize};
 use std::ffi::c_int;
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 /// Their numbers.
@@ -28,6 +29,8 @@ pub struct UserSignal {
     user: u32,
     /// Whether it is a Ctrl-C, which a terminal sends to a whole group of processes.
     is_typed: bool,
+    /// Tells it from all others that a command has had. It is 0 for one that went straight to a worker.
+    pub id: u64,
 }
 
 /// How far a signal has come on its way to the program.
@@ -146,12 +149,19 @@ impl UserSignal {
         // SAFETY: both outlive the call, which fails only if it is interrupted.
         while unsafe { libc::sigwaitinfo(&set_of(signals), &mut info) } < 0 {}
         let &mut Header { number, sender, user, code, .. } = Header::of(&mut info);
-        Self { number, sender, user, is_typed: number == libc::SIGINT && code == libc::SI_KERNEL }
+        let id = RandomState::new().hash_one(since_boot());
+        Self { number, sender, user, is_typed: number == libc::SIGINT && code == libc::SI_KERNEL, id }
     }
 
     /// One that a process of this user's has sent.
     pub fn sent_by(number: c_int, sender: u32) -> Self {
-        Self { number, sender: sender as c_int, user: rustix::process::getuid().as_raw(), is_typed: false }
+        Self {
+            number,
+            sender: sender as c_int,
+            user: rustix::process::getuid().as_raw(),
+            is_typed: false,
+            id: 0,
+        }
     }
 
     /// The same, as it is for workers that have another terminal.

@@ -157,6 +157,8 @@ pub enum FromWorker {
     Copies(Vec<(OsString, [u64; 2])>),
     /// Answered by [`ToWorker::Copies`].
     AskCopies,
+    /// Answered by [`ToWorker::Lossless`].
+    AskLossless,
     /// Answered by [`ToWorker::Inodes`].
     AskInodes,
     /// It has begun to read the pipe or socket that it has inherited under this number, or has found its end. Answered by a lease.
@@ -260,6 +262,8 @@ pub enum ToWorker {
     DrawnBefore(Option<bool>),
     /// Whether the undo log has had every move that the job has made in its command's files since the checkpoint.
     Offsets(bool),
+    /// Whether no worker has run since the checkpoint.
+    Lossless(bool),
     /// How far it had got ready for each of the users' signals, before the job went back, and until when [`since_boot`] they wait for that.
     Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()], Duration),
     /// How that child is to have itself watched.

@@ -51,6 +51,7 @@ pub struct Call {
 pub struct Description {
     pub start: Start,
     pub members: Vec<u16>,
+    pub drained: Vec<u16>,
     pub shown: u64,
 }
 
@@ -181,7 +182,12 @@ fn answer(warden: &Arc<Warden>, start: &Start, mut stream: UnixStream, obey: Obe
     let description = warden.wait(if is_silent { BEAT_GAP } else { Duration::ZERO }, |state| {
         is_free(state)?;
         let members = state.logic.agreement.current()?.members.iter().map(|it| it.machine).collect();
-        Some(Description { start: start.clone(), members, shown: state.logic.agreement.shown() })
+        Some(Description {
+            start: start.clone(),
+            members,
+            drained: state.drained.clone(),
+            shown: state.logic.agreement.shown(),
+        })
     });
     let is_taken = description.is_some() && call.machine.is_some();
     control::send(&stream, &description.ok_or("the job still has its command")).ok()?;

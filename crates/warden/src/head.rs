@@ -229,11 +229,12 @@ impl<'a> Head<'a> {
             socket::listen(&setting.name, move |asker| drop(events.send(Event::Query(asker))))?;
         }
         let (all, is_heir) = (0..setting.job.machines, inheritance.is_some());
-        let Inheritance { surroundings, members, shown, counts } = match inheritance {
+        let Inheritance { surroundings, members, drained, shown, counts } = match inheritance {
             Some(inheritance) => inheritance,
             None => Inheritance {
                 surroundings: Surroundings::own(nodes::environment(setting))?,
                 members: all.clone().collect(),
+                drained: Vec::new(),
                 shown: 0,
                 counts: Some([0, 0]),
             },
@@ -261,8 +262,8 @@ impl<'a> Head<'a> {
         if is_heir {
             changes.note_inherited(&machines);
         }
-        // It is not known which of the others have been drained.
-        all.filter(|it| !machines.contains(it)).for_each(|it| changes.note_dismissed(it));
+        drained.into_iter().for_each(|it| changes.note_dismissed(it));
+        all.filter(|it| !machines.contains(it)).for_each(|it| changes.note_closed(it));
         let (readers, signalled, interrupted) = (wardens.clone(), wardens.clone(), wardens.clone());
         let (pass_on, events) = (move |signal| signalled.tell_all(&Down::Signal(signal)), events.clone());
         signals::attend(Scope::Job, pass_on, move |signal| interrupt(&events, &interrupted, signal));

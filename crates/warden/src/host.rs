@@ -539,7 +539,7 @@ impl Host for Machine {
                 let (me, job) = (self.term.me(), &self.term.warden.setting.job);
                 let runs_here =
                     |worker| incarnation.likely_runner(worker, &heritage.manifest, job) == Some(me);
-                files::check_inputs(&heritage.undo, me, runs_here)?;
+                files::check_inputs(&heritage.undo, me, incarnation.changes.is_lossless, runs_here)?;
                 if incarnation.changes.can_be_recalled() && incarnation.changes.is_lossless {
                     files::staged::check(&heritage.undo, me.disks, runs_here)?;
                 }
@@ -718,6 +718,7 @@ impl Host for Machine {
             members.iter().any(|it| it.disks != disks),
             runs_here,
         );
+        let signals = heritage.as_ref().map(|it| restart::SignalLedger::at(&it.undo, it.manifest.id));
         let (log, written) = heritage.map(|it| (it.undo, it.manifest.files)).unzip();
         let in_doubt = log.iter().flat_map(|it| locks::in_doubt(it, term.me(), &term.incarnation.members));
         complete(term.log(interval, in_doubt.collect()))?;
@@ -727,6 +728,7 @@ impl Host for Machine {
         let past = log.map(|log| files::looks::past(&log, disks)).unwrap_or_default();
         term.with(|state| {
             state.run.workers.past = past;
+            state.run.workers.signals = signals.unwrap_or_default();
             state.run.workers.recorder = Arc::new(recorder.into());
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
@@ -849,6 +851,7 @@ impl Host for Machine {
             Failure::Obstacle(what) => term.stop(what),
             Failure::Over => Over,
         })?;
+        super::user_signals::log_ledger(term)?;
         report.input_read = term.with(|state| state.run.workers.feed.read())?;
         self.report_files(&changed, report)?;
         if durable {

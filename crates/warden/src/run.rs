@@ -126,6 +126,7 @@ pub struct Worker {
 #[derive(Default)]
 pub struct WorkerState {
     pub boards: Boards,
+    pub signals: lockclock_protocol::restart::SignalLedger,
     pub all: BTreeMap<WorkerId, Worker>,
     pub may_revive: bool,
     pub is_pausing: bool,

@@ -83,6 +83,8 @@ pub struct State {
     pub has_lost_input: bool,
     /// Whether a SIGTERM has told it to leave.
     pub has_notice: bool,
+    /// The machines that have been drained, as the head has last said.
+    pub drained: Vec<u16>,
     /// Whether the job has ever run without it.
     pub has_been_spare: bool,
     /// Why it has asked the job to go on without it, until the next incarnation.
@@ -161,6 +163,7 @@ impl Warden {
             attachment: Attachment::default(),
             has_lost_input: false,
             has_notice: false,
+            drained: Vec::new(),
             has_been_spare: false,
             disk_error: None,
         });
@@ -529,6 +532,10 @@ impl Driver for Term {
             Remark::AwaitsInput => {
                 say("waiting for the standard input that the job had before it was stopped")
             }
+            Remark::AwaitsUnlock(path) => say(format_args!(
+                "no machine leaves or joins until the program has unlocked {}, for which another may be waiting",
+                path.display()
+            )),
             Remark::PutOff(what) => say(format_args!("a checkpoint is put off, since {what}")),
             Remark::Unprotected(what) => say(format_args!(
                 "no checkpoint can be taken for now, since {what}; the job runs on, but the loss of a machine may end it"

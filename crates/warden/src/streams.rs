@@ -77,6 +77,8 @@ pub enum Down {
     Join,
     /// This host has taken the place of one that is gone.
     Replace(u16, lockclock_launch::cluster::Host),
+    /// The machines that no later head is to try again by itself.
+    Drained(Vec<u16>),
     /// Someone on the head's machine wants a picture of the job.
     Query,
     Beat,

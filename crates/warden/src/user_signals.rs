@@ -1,11 +1,12 @@
 //! Passes signals on to `main`, or to each rank here.
 //!
 //! Going back undoes what the program has made of a signal, and nobody sends it again. So every warden keeps each one until a
-//! later checkpoint is whole, and replays it in any incarnation that begins from an earlier one. There it waits until the program is
+//! checkpoint has it, and gives it to any worker that the [ledger](SignalLedger) does not list. It then waits until the program is
 //! as ready for it as it had been, which the wardens know from the workers' [boards](super::boards).
 
 use super::boards::{News, Past, Stances, Watched};
 use super::lineage::bears_mark;
+use super::logging::record;
 use super::network::{Message, Taken};
 use super::run::{Phase, WorkerState};
 use super::state::{Term, Warden, complete};
@@ -13,7 +14,9 @@ use lockclock_launch::signals;
 use lockclock_launch::threads;
 use lockclock_node::sendings::{Claim, REPEAT, Sendings};
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::restart::{CheckpointId, Driver, Failure, Over, Record};
+use lockclock_protocol::restart::{
+    CheckpointId, Driver, Failure, Heritage, MAX_KEPT_SIGNALS, Over, Record, SignalLedger,
+};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::signal_board::Steps;
 use lockclock_sys::user_signal::{DELAY, Mark, PAIRING, PASSED, UserSignal};
@@ -22,9 +25,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
-
-/// Beyond this the oldest is forgotten, as the kernel forgets all but one of those that are pending.
-const MAX_KEPT: usize = 64;
 
 /// Signals are sent to the process, perhaps before it has a warden.
 static KEPT: Mutex<VecDeque<Kept>> = Mutex::new(VecDeque::new());
@@ -39,6 +39,8 @@ enum Word {
 
 struct Kept {
     signal: UserSignal,
+    /// Those under which other wardens may know it, and its own.
+    ids: BTreeSet<u64>,
     came: Duration,
     /// The workers that it was sent to, if it was not sent to the command.
     only: Option<BTreeSet<WorkerId>>,
@@ -93,17 +95,14 @@ pub fn start_sharing(warden: Arc<Warden>) {
                 others.for_each(|it| warden.network.send(it, Message::Signalled(me, claim, name)));
             }
             let members = warden.term().map_or(all.into(), |term| term.incarnation.members.len());
+            let known = Vec::from_iter(sendings.ids().cloned());
             sendings.poll_due(Slot(me), members, now).into_iter().for_each(add);
+            // It waits for longer than this before it is passed on.
+            for it in kept().iter_mut() {
+                it.ids.extend(known.iter().filter(|ids| ids.contains(&it.signal.id)).flatten());
+            }
         }
     });
-}
-
-/// For a spare, which cannot tell for itself which signals a checkpoint has.
-pub fn forget_oldest(number: i32) {
-    let mut kept = kept();
-    kept.iter()
-        .position(|it| it.only.is_none() && it.signal.number == number)
-        .inspect(|&index| _ = kept.remove(index));
 }
 
 /// Takes a signal that is the program's.
@@ -111,6 +110,7 @@ pub fn add(signal: UserSignal) {
     signals::note_for_job(signal.number);
     keep(Kept {
         signal,
+        ids: [signal.id].into(),
         came: since_boot(),
         is_replayed: false,
         only: None,
@@ -123,6 +123,7 @@ pub fn add(signal: UserSignal) {
 pub fn add_taken(Taken { signal, workers, follows }: Taken) {
     keep(Kept {
         signal,
+        ids: BTreeSet::new(),
         came: since_boot(),
         is_replayed: false,
         only: Some(workers.clone()),
@@ -136,7 +137,7 @@ fn keep(new: Kept) {
     let mut kept = kept();
     kept.retain(|it| !it.is_copy_of(&new));
     if kept.iter().all(|it| !new.is_copy_of(it)) {
-        if kept.len() == MAX_KEPT {
+        if kept.len() == MAX_KEPT_SIGNALS {
             kept.pop_front();
         }
         kept.push_back(new);
@@ -214,8 +215,8 @@ pub fn check_passed_on(term: &Term) -> Result<(), Failure> {
 
 /// Passes signals on until the incarnation is over.
 pub fn pass_on(term: &Term) -> Result<(), Over> {
-    let begun = since_boot();
-    forget_saved(term)?;
+    let (begun, mut saved) = (since_boot(), Saved::default());
+    forget_saved(term, &mut saved)?;
     loop {
         std::thread::sleep(DELAY);
         // Whatever the program had done when a signal came is logged before it gets that.
@@ -223,21 +224,20 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
         read_boards(term)?;
         let boards = term.wait(|state| Some(state.run.workers.boards.clone()))?;
         boards.settle();
-        if forget_saved(term)? > 0 {
+        if forget_saved(term, &mut saved)? > 0 {
             let mut stances = boards.stances();
             let recorder = term.with(|state| state.run.workers.recorder.clone())?;
             let recorder = recorder.lock().expect("a panic aborts");
             let mut records = Vec::new();
             term.with(|state| {
                 // A checkpoint that is being taken might have the signal or not. The last must have no answer to a request for an end.
-                let may_pass = |it: &&mut Kept| {
-                    !(state.run.workers.is_pausing || state.has_had_sigterm() && it.signal.asks_for_end())
-                };
+                let (is_pausing, has_had_sigterm) = (state.run.workers.is_pausing, state.has_had_sigterm());
+                let may_pass = |it: &&mut Kept| !(is_pausing || has_had_sigterm && it.signal.asks_for_end());
                 for it in kept().iter_mut().filter(|it| it.came <= due).filter(may_pass) {
                     let is_early = it.came < begun && !it.signal.asks_for_end();
                     records.extend(it.deliver(
                         term,
-                        &state.run.workers,
+                        &mut state.run.workers,
                         &mut stances,
                         is_early,
                         recorder.interval,
@@ -249,18 +249,52 @@ pub fn pass_on(term: &Term) -> Result<(), Over> {
     }
 }
 
-/// Forgets those that came before the last whole checkpoint, and counts the rest. Those of an earlier incarnation are due again.
-fn forget_saved(term: &Term) -> Result<usize, Over> {
-    let last =
-        term.wait(|state| Some(state.logic.heritage.as_ref().map(|it| it.manifest.id).unwrap_or_default()))?;
-    let is_saved = |it: &Kept| it.follows.is_some_and(|checkpoint| checkpoint < last);
-    let is_spare = |&machine: &u16| term.incarnation.members.iter().all(|it| it.machine != machine);
-    let mut kept = kept();
-    for saved in kept.iter().filter(|it| is_saved(it) && it.only.is_none() && term.place() == 0) {
-        let spares = (0..term.warden.setting.job.machines).filter(is_spare);
-        spares.for_each(|it| term.warden.network.send(it, Message::SignalSaved(saved.signal.number)));
+/// The last whole checkpoint, its receivers of signals, and what those had had.
+#[derive(Default)]
+struct Saved {
+    checkpoint: CheckpointId,
+    receivers: Vec<WorkerId>,
+    ledger: SignalLedger,
+}
+
+impl Saved {
+    fn refresh(&mut self, term: &Term) -> Result<(), Over> {
+        term.wait(|state| {
+            let is_new = |it: &&Heritage| it.manifest.id != self.checkpoint;
+            if let Some(Heritage { manifest, undo }) = state.logic.heritage.as_ref().filter(is_new) {
+                let receivers =
+                    manifest.workers.keys().copied().filter(|&it| is_receiver(term, it)).collect();
+                *self =
+                    Self { checkpoint: manifest.id, receivers, ledger: SignalLedger::at(undo, manifest.id) };
+            }
+            Some(())
+        })
     }
-    kept.retain(|it| !is_saved(it));
+
+    /// A warden with only a part of the log may not know. It then keeps the signal, which does no harm.
+    fn has(&self, kept: &Kept) -> bool {
+        kept.follows.is_some_and(|it| it < self.checkpoint)
+            && (kept.only.is_some() || self.receivers.iter().all(|&it| self.ledger.has(&kept.ids, it)))
+    }
+}
+
+/// Logs which signals this machine's workers have had. They stand still, and a new interval has begun.
+pub fn log_ledger(term: &Term) -> Result<(), Over> {
+    let records = term.with(|state| {
+        let WorkerState { signals, all, .. } = &mut state.run.workers;
+        signals.cut(|worker| all.contains_key(&worker))
+    })?;
+    record(term, |_| records).map(drop)
+}
+
+/// Forgets those that the last whole checkpoint has, and counts the rest. Those of an earlier incarnation are due again.
+fn forget_saved(term: &Term, saved: &mut Saved) -> Result<usize, Over> {
+    if kept().is_empty() {
+        return Ok(0);
+    }
+    saved.refresh(term)?;
+    let mut kept = kept();
+    kept.retain(|it| !saved.has(it));
     let is_undone = |it: &&mut Kept| it.follows.is_some_and(|it| it.incarnation < term.incarnation.number);
     kept.iter_mut()
         .filter(is_undone)
@@ -279,7 +313,7 @@ impl Kept {
     fn deliver(
         &mut self,
         term: &Term,
-        workers: &WorkerState,
+        workers: &mut WorkerState,
         stances: &mut Stances,
         is_early: bool,
         interval: CheckpointId,
@@ -290,8 +324,8 @@ impl Kept {
             // A program that has never begun may be waiting for a free process.
             let can_take =
                 worker.thread.is_some() || term.incarnation.number == 0 && self.signal.asks_for_end();
-            let is_due =
-                can_take && self.only.iter().all(|only| only.contains(&id)) && !self.reached.contains(&id);
+            let has_had = self.reached.contains(&id) || workers.signals.has(&self.ids, id);
+            let is_due = can_take && self.only.iter().all(|only| only.contains(&id)) && !has_had;
             let (Phase::Running, Some((pid, _)), true) = (&worker.phase, &worker.line, is_due) else {
                 continue;
             };
@@ -327,6 +361,9 @@ impl Kept {
                     (is_ignored || stance.is_ready).then_some(Record::Outlived(id, number, is_ignored)),
                 );
                 records.extend(record_of(term, self.signal).filter(|_| !is_ignored));
+            }
+            if self.only.is_none() && self.reached.contains(&id) {
+                workers.signals.add(self.signal.id, id);
             }
         }
         records

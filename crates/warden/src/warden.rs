@@ -187,8 +187,7 @@ fn start(setting: Setting, head: Option<Start>, report: Reporter) -> anyhow::Res
     afford_connections(machine, setting.job.machines.into())?;
     std::sync::LazyLock::force(&super::files::STARTED);
     std::sync::LazyLock::force(&super::files::FIRST_DIRECTORY);
-    let (disks, rack) =
-        (name_of_disks(setting.data.is_some()), setting.job.racks.of(lockclock_protocol::Machine(machine)));
+    let (disks, rack) = (name_of_disks(setting.data.is_some()), setting.rack_of(machine));
     let me = Peer { machine, boot: u64::from_le_bytes(random()), disks, rack };
     let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
     let folder = folder.transpose()?.inspect(|_| files::note_sound_disks());
@@ -298,6 +297,7 @@ fn obey_head(warden: &Arc<Warden>, state: &mut State, down: Down) {
         Down::Leave => super::steering::obey(warden, false),
         Down::Join => super::steering::obey(warden, true),
         Down::Replace(machine, host) => warden.setting.replacements.insert(machine, host),
+        Down::Drained(machines) => state.drained = machines,
         Down::Query => describe(state),
         Down::Begun => state.logic.agreement.note_begun(),
         Down::Shun(machine) => state.logic.agreement.note_gone(machine),
@@ -346,7 +346,6 @@ fn hearer(warden: Arc<Warden>) -> Hearer {
             (Message::Signalled(machine, claim, name), _) => super::user_signals::hear(machine, claim, name),
             (Message::Offsets(last), _) => warden.with(|state| state.last_offsets = Some(last)),
             (Message::SignalTaken(taken), _) => super::user_signals::add_taken(taken),
-            (Message::SignalSaved(number), _) => super::user_signals::forget_oldest(number),
         }
         ControlFlow::Continue(())
     })

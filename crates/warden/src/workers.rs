@@ -235,6 +235,10 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 })?;
                 warden::send(socket, &encode(&ToWorker::Copies(copies))).map_err(|_| Over)?
             }
+            FromWorker::AskLossless => {
+                let answer = ToWorker::Lossless(term.incarnation.changes.is_lossless);
+                warden::send(socket, &encode(&answer)).map_err(|_| Over)?
+            }
             FromWorker::AskInodes => {
                 let all = term.with(|state| {
                     Vec::from_iter(state.logic.heritage.iter().flat_map(|it| it.undo.renumberings()).cloned())

@@ -4,6 +4,7 @@ mod attach;
 mod by_default;
 mod changes;
 mod losses;
+mod open_files;
 mod racks;
 mod sizes;
 mod support;

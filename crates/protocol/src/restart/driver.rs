@@ -125,6 +125,8 @@ pub enum Remark<'a> {
     KeepsOutput(u64),
     /// The job that is resumed had had more standard input than has come yet.
     AwaitsInput,
+    /// The machines cannot change while the program has its lock on this file.
+    AwaitsUnlock(&'a std::path::Path),
     /// This is in the way of a checkpoint.
     PutOff(&'a str),
     /// The same in a job that has named no mode, and runs on without one.

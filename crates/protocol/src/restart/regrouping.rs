@@ -7,8 +7,11 @@
 //! Why it is safe. The successor is chosen from all the votes, as after a failure, and only then are the leavers taken out. They wait as
 //! spares, with all that they held, until the workers run again. So if the job cannot go on without them, or with a newcomer, the
 //! change is taken back, and that ends no job.
+//!
+//! The workers end with their incarnation, so their locks on files are free until their copies have them again. A change therefore
+//! waits for a checkpoint without a lock that another program may be waiting for, and a few times for one without any.
 
-use super::{Holding, Incarnation, Peer, Rest, State};
+use super::{CheckpointId, Holding, Incarnation, Peer, Record, Rest, State, UndoLog};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +24,8 @@ const GATHERING: Duration = Duration::from_secs(1);
 /// One that has been left out must be heard for so many failure timeouts, and twice as long after each further time.
 const PROBATION_TIMEOUTS: u32 = 10;
 const MAX_DOUBLINGS: u8 = 8;
+/// How often a change waits for locks that nobody is known to want. Those that outlast this may be held for good, as HDF5's are.
+const MAX_WAITS_FOR_LOCKS: u8 = 4;
 
 /// What a member that has stopped wants of the successor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +172,30 @@ pub(super) struct Calls {
     pub not_before: Duration,
     /// The longest that a leaver waits for that. It grows with each attempt.
     pub haste: Duration,
+    waits_for_locks: u8,
+}
+
+/// Why a change cannot go on from a checkpoint that is whole.
+#[derive(Debug, PartialEq)]
+pub(super) enum Locked {
+    /// A worker may be in a short section.
+    Perhaps,
+    /// Another program would get into its section on this file.
+    Contended(std::ffi::OsString),
+}
+
+impl Calls {
+    /// Takes the checkpoint that was made for a change, and says whether the workers must go on as they are.
+    pub fn handle_checkpoint(&mut self, log: &UndoLog, checkpoint: CheckpointId) -> Option<Locked> {
+        for record in log.records_after(checkpoint) {
+            if let Record::Contended(path) = record {
+                return Some(Locked::Contended(path.clone()));
+            }
+        }
+        log.held_at(checkpoint).next().filter(|_| self.waits_for_locks < MAX_WAITS_FOR_LOCKS)?;
+        self.waits_for_locks += 1;
+        Some(Locked::Perhaps)
+    }
 }
 
 impl State {

@@ -466,6 +466,10 @@ pub enum Record {
     ChildMoves(Place),
     /// A worker has read this from its machine's own disk before the checkpoint, and may do so again. It was still there then.
     Staged(Box<Reading>),
+    /// These workers had been given the signal with this id by the checkpoint.
+    HasHad(u64, BTreeSet<WorkerId>),
+    /// Another program may be waiting for a lock that is [held](Self::Held) on this file.
+    Contended(OsString),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -516,6 +520,7 @@ impl Record {
             Self::Advance(_) | Self::Overhung(_) | Self::Drafting(..) | Self::Drafted(_) => None,
             Self::ChildMoves(_) | Self::Staged(_) => None,
             Self::Tentative(_, record) => record.place(),
+            Self::HasHad(..) | Self::Contended(_) => None,
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::Outlived(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,

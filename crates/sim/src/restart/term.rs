@@ -156,6 +156,7 @@ impl Driver for Term {
             | Remark::HadEnded(_)
             | Remark::HasEarlier(_)
             | Remark::AwaitsInput
+            | Remark::AwaitsUnlock(_)
             | Remark::KeepsOutput(_)
             | Remark::Unprotected(_)
             | Remark::PutOff(_) => {}

@@ -139,8 +139,14 @@ fn is_childs(own: &Own, reading: &Reading, is_here: bool) -> bool {
 }
 
 /// Fails if a file is not as the job has read it, unless the job has changed it or a child had made it. This member judges those on
-/// its disks, and its own copies of those whose reader `runs_here` now.
-pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> bool) -> Result<(), String> {
+/// its disks, and its own copies of those whose reader `runs_here` now. After a change that `is_lossless` nothing is read again, so
+/// an unlocked file need only be the same file.
+pub fn check_inputs(
+    log: &UndoLog,
+    me: Peer,
+    is_lossless: bool,
+    runs_here: impl Fn(WorkerId) -> bool,
+) -> Result<(), String> {
     if let Some(Record::TooManyReadings(limit)) =
         log.records().find(|it| matches!(it, Record::TooManyReadings(_)))
     {
@@ -160,6 +166,9 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
     let overhung = BTreeSet::from_iter(
         log.records().filter_map(|it| if let Record::Overhung(path) = it { Some(path) } else { None }),
     );
+    let locked = BTreeSet::from_iter(
+        log.records().filter_map(|it| if let Record::Held(lock) = it { Some(&lock.path) } else { None }),
+    );
     let (mut judged, mut starts) = (BTreeSet::new(), Starts::new());
     let undone = readings.len() - log.outstanding().filter(|it| matches!(it, Record::Read(_))).count();
     for (index, reading) in readings.into_iter().enumerate() {
@@ -170,6 +179,10 @@ pub fn check_inputs(log: &UndoLog, me: Peer, runs_here: impl Fn(WorkerId) -> boo
             || is_childs(&own, reading, is_here);
         let whole = version.whole.or(wholes.get(&key(reading)).copied());
         if is_own || !(is_here || runs_here(*reader)) || !judged.insert((place, key(reading), whole)) {
+            continue;
+        }
+        let is_same_file = || fs::metadata(target).is_ok_and(|it| stamp_of(&it).0 == version.stamp.0);
+        if is_lossless && is_here && !locked.contains(target) && is_same_file() {
             continue;
         }
         let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };
@@ -219,7 +232,7 @@ mod tests {
     fn check(records: Vec<Record>) -> Result<(), String> {
         let mut log = UndoLog::default();
         log.add(CheckpointId::default(), records);
-        check_inputs(&log, Peer::default(), |_| true)
+        check_inputs(&log, Peer::default(), false, |_| true)
     }
 
     #[test]

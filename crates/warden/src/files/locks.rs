@@ -65,6 +65,14 @@ impl Locks {
         (next, records)
     }
 
+    /// Whether another program may be waiting for a lock that a worker has. Only this kernel's waiters are listed. So on a file
+    /// that other machines share, a program that has been ready to wait for its own turn is taken at its word.
+    pub fn is_contended(&self, lock: &Lock, waiters: &[Waiter]) -> bool {
+        let is_awaited = || self.awaited.keys().any(|it| (it.holder, it.inode) == (lock.holder, lock.inode));
+        waiters.iter().any(|it| it.inode == lock.inode)
+            || is_awaited() && super::names::keeps_writes(lock.path.as_ref())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.logged.is_empty()
     }
@@ -81,6 +89,28 @@ impl Locks {
         let is_over = |lock: &Lock| !held[&lock.holder].has(lock) && self.calls.values().all(|it| it != lock);
         self.logged.extract_if(.., is_over).map(Record::Unlocked).collect()
     }
+}
+
+/// A process that waits for a lock.
+pub struct Waiter {
+    /// None is listed for the lock of an open file.
+    pid: Option<u32>,
+    inode: u64,
+}
+
+/// Those of this kernel that are not of the job with this founder. Each has a line like `1: -> FLOCK ADVISORY WRITE 4021 08:01:77 0 EOF`.
+pub fn waiters(founder: u64) -> Vec<Waiter> {
+    let parse = |line: &str| {
+        let [_, "->", .., pid, file, _, _] = Vec::from_iter(line.split_whitespace())[..] else { return None };
+        Some(Waiter { pid: pid.parse().ok(), inode: file.rsplit(':').next()?.parse().ok()? })
+    };
+    let is_others = |it: &Waiter| !it.pid.is_some_and(|pid| crate::lineage::bears_mark(pid, founder));
+    fs::read_to_string("/proc/locks")
+        .unwrap_or_default()
+        .lines()
+        .filter_map(parse)
+        .filter(is_others)
+        .collect()
 }
 
 /// The locks that the kernel lists for a process. One that has ended has none, and nor has a descriptor that is closed meanwhile.

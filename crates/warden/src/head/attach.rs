@@ -32,6 +32,7 @@ pub struct AttachOptions {
 pub(crate) struct Inheritance {
     pub surroundings: Surroundings,
     pub members: Vec<u16>,
+    pub drained: Vec<u16>,
     /// As the wardens know it.
     pub shown: u64,
     /// If the last head has left them here.
@@ -41,12 +42,12 @@ pub(crate) struct Inheritance {
 impl AttachOptions {
     /// Finds the job, and takes its bookmark. It starts no thread.
     pub(crate) fn find(&self) -> anyhow::Result<(Setting, Inheritance)> {
-        let Description { start, members, shown } = self.choose(self.describe_all()?)?;
+        let Description { start, members, drained, shown } = self.choose(self.describe_all()?)?;
         let (mut setting, surroundings) = (start.setting, start.surroundings);
         setting.cluster.role = Role::Head;
         // Another head may have come and gone since.
         let counts = Bookmark::take(&setting).ok().flatten().filter(|it| it[1] >= shown);
-        Ok((setting, Inheritance { surroundings, members, shown, counts }))
+        Ok((setting, Inheritance { surroundings, members, drained, shown, counts }))
     }
 
     /// The jobs of this name that lack a command, of which there is at least one. Each job's machines are asked in turn.

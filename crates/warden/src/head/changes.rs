@@ -67,6 +67,8 @@ pub struct Changes {
     pub leaving: BTreeSet<u16>,
     deferred: Vec<(Request, Asker)>,
     dismissed: BTreeSet<u16>,
+    /// What the wardens know of that, for a later head.
+    published: BTreeSet<u16>,
     /// For each that is lost: when it is tried next, and how long after the last try that is.
     retries: BTreeMap<u16, (Instant, Duration)>,
     /// Who waits for each machine, and the answer that is due once its warden has gone.
@@ -110,6 +112,9 @@ impl Changes {
 
     /// A machine that has been drained may be added again as soon as the user has been told. So its ports must be free by then.
     pub fn handle_answer(&mut self, machine: u16, answer: Answer, has_left: bool) {
+        if answer.is_err() && has_left {
+            self.dismissed.remove(&machine);
+        }
         match self.askers.remove(&machine) {
             Some((asker, _)) if has_left && answer.is_ok() => {
                 _ = self.askers.insert(machine, (asker, answer))
@@ -229,15 +234,16 @@ impl Head<'_> {
     fn make_room_for(&mut self, name: &str) -> Result<u16, String> {
         let hosts = Cluster::of_hosts(name, Role::Head).map_err(|error| format!("{error:#}"))?.hosts;
         let (machines, first) = (self.setting.job.machines, self.setting.machine(0).ip);
-        let [host] = <[_; 1]>::try_from(hosts).map_err(|_| "add one host at a time")?;
+        let [mut host] = <[_; 1]>::try_from(hosts).map_err(|_| "add one host at a time")?;
         if let Some(machine) = (0..machines).find(|&it| self.setting.machine(it).ip == host.ip) {
             return Ok(machine);
         } else if (host.ip.is_loopback(), host.ip.is_ipv4()) != (first.is_loopback(), first.is_ipv4()) {
             return Err(format!("the job's machines could not reach it at {}", host.ip));
         }
+        let listed = self.setting.cluster.hosts.iter().find(|it| it.ip == host.ip);
+        host.rack = host.rack.or_else(|| listed?.rack.clone());
         let vacant = (0..machines).filter(|it| !self.changes.connected.contains_key(it));
-        let is_in_its_rack =
-            |&machine: &u16| self.setting.cluster.hosts[usize::from(machine)].rack == host.rack;
+        let is_in_its_rack = |&machine: &u16| self.setting.machine(machine).rack == host.rack;
         let machine = vacant.min_by_key(|it| (!is_in_its_rack(it), !self.changes.dismissed.contains(it)));
         let machine =
             machine.ok_or_else(|| format!("the job has all its {machines} machines; drain one first"))?;
@@ -258,6 +264,7 @@ impl Head<'_> {
         self.changes.newcomers.insert(machine);
         self.absent.insert(machine, false);
         self.wardens.tell(machine, Down::Begun);
+        self.wardens.tell(machine, Down::Drained(self.changes.published.iter().copied().collect()));
         let gone = (0..self.setting.job.machines).filter(|it| *it != machine && !self.living.contains(it));
         gone.map(Down::Shun)
             .chain([Down::Shown(self.shown)])
@@ -265,8 +272,12 @@ impl Head<'_> {
         Ok(())
     }
 
-    /// Tries the real machines that have been lost, when that is due.
+    /// Tries the real machines that have been lost, when that is due. The wardens are told which are not to be.
     pub(super) fn try_lost_machines(&mut self) {
+        if self.changes.published != self.changes.dismissed {
+            self.changes.published.clone_from(&self.changes.dismissed);
+            self.wardens.tell_all(&Down::Drained(self.changes.published.iter().copied().collect()));
+        }
         let Changes { retries, connected, dismissed, .. } = &self.changes;
         let is_wanted = self.setting.cluster.role == Role::Head && self.end.is_none() && !self.is_adjourning;
         let is_due = |(machine, (time, _)): &(&u16, &(Instant, _))| {

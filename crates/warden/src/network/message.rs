@@ -17,8 +17,6 @@ pub enum Message {
     Note(Box<Letter>),
     /// This machine has had a signal, at this time by its clock.
     Signalled(u16, Claim, Time),
-    /// To a spare: a checkpoint has what the program made of the oldest such signal.
-    SignalSaved(i32),
     /// That of this machine's command. It comes before a connection's first beat.
     Standing(u16, Standing),
     SignalTaken(Taken),

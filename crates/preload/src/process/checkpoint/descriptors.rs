@@ -45,6 +45,8 @@ enum Source {
         flags: OFlags,
         offset: u64,
         proof: Proof,
+        /// Which regular file it is, unless a lock is held through this descriptor.
+        unlocked: Option<Identity>,
         /// What the program takes for its device and inode, if it is a regular file.
         numbers: Option<Numbers>,
         /// The number under which the job's command was given it. Then it has one offset with the shell and other ranks.
@@ -246,6 +248,9 @@ impl Descriptors {
                         }
                         false => Proof::of(number, &status, &path, &locks),
                     },
+                    unlocked: (kind.is_file() && !locks.has(|_| true))
+                        .then(|| Identity::of(borrow(number)).ok())
+                        .flatten(),
                     twin: any_twin,
                     is_untouched: untouched::has(number),
                     is_doubtful: untouched::is_doubtful(number),
@@ -426,9 +431,9 @@ impl Descriptors {
         for (number, _, source, locks) in &self.0 {
             match source {
                 // Whoever has had the lock meanwhile may have changed the file.
-                Source::Path { path, offset, proof, given, .. } => locks
+                Source::Path { path, offset, proof, unlocked, given, .. } => locks
                     .take_again(*number, given.is_some())
-                    .and_then(|()| proof.check(borrow(*number), path, *offset, known))
+                    .and_then(|()| proof.check(borrow(*number), path, *offset, *unlocked, known))
                     .map_err(|error| complain(format!("{}: {error}", path.to_string_lossy())))?,
                 Source::Epoll(interests) => interests.add_to(borrow(*number))?,
                 Source::SameAs(_) => {}

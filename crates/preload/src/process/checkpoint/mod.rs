@@ -244,7 +244,8 @@ fn come_back(
     let ToWorker::Copies(put_back) = ask(control, &encode(&FromWorker::AskCopies)) else {
         unreachable!("there is no other answer")
     };
-    let known = proofs::KnownCopies { is_resumed: inherited::is_resumed_by(&command), put_back };
+    let is_lossless = matches!(ask(control, &encode(&FromWorker::AskLossless)), ToWorker::Lossless(true));
+    let known = proofs::KnownCopies { is_resumed: inherited::is_resumed_by(&command), is_lossless, put_back };
     let are_offsets_logged =
         matches!(ask(control, &encode(&FromWorker::AskOffsets)), ToWorker::Offsets(true));
     inodes::learn(control);

@@ -17,6 +17,8 @@ use std::os::unix::ffi::OsStrExt;
 pub enum Proof {
     Nothing,
     Length(i64),
+    /// That of a file whose last bytes the program has appended, and whose end it has locked. It may be half way through a record.
+    LockedEnd(i64),
     /// Of a file that is open only for reading, or locked: its length, and either its [`times`] or a [`sample`]. A copy may have
     /// any time.
     Input {
@@ -35,6 +37,8 @@ pub enum Proof {
 pub struct KnownCopies {
     /// The job resumes, so the user may have copied any.
     pub is_resumed: bool,
+    /// No worker has run since the checkpoint, so nothing is read or written again.
+    pub is_lossless: bool,
     /// Those that going back has made anew, each with its old inode and its new.
     pub put_back: Vec<(OsString, [u64; 2])>,
 }
@@ -51,6 +55,11 @@ impl Proof {
         match (FileType::from_raw_mode(status.st_mode), tell(borrow(number))) {
             (FileType::RegularFile, _) if is_input(number, path, locks) => {
                 Self::of_input(borrow(number), status)
+            }
+            (FileType::RegularFile, Ok(offset @ 1..))
+                if offset == status.st_size as u64 && locks.has(FileLock::keeps_appenders_out) =>
+            {
+                Self::LockedEnd(status.st_size)
             }
             (FileType::RegularFile, _) => Self::Length(status.st_size),
             (FileType::Directory, Ok(offset @ 1..)) => {
@@ -78,7 +87,7 @@ impl Proof {
     pub fn refresh(&mut self, file: BorrowedFd) {
         let Ok(now) = fstat(file) else { return };
         match self {
-            Self::Length(length) => *length = now.st_size,
+            Self::Length(length) | Self::LockedEnd(length) => *length = now.st_size,
             Self::Input { length, times: old, .. } if (*length, *old) != (now.st_size, times(&now)) => {
                 *self = Self::of_input(file, &now);
             }
@@ -86,10 +95,27 @@ impl Proof {
         }
     }
 
-    /// Fails unless the program can go on with this file, at this offset.
-    pub fn check(&self, file: BorrowedFd, path: &CStr, offset: u64, known: &KnownCopies) -> io::Result<()> {
+    /// Fails unless the program can go on with this file, at this offset. Others were free to change one that it had open and `unlocked`.
+    pub fn check(
+        &self,
+        file: BorrowedFd,
+        path: &CStr,
+        offset: u64,
+        unlocked: Option<Identity>,
+        known: &KnownCopies,
+    ) -> io::Result<()> {
         let (refusal, now) = (|why| Err(io::Error::other(why)), fstat(file)?);
+        let is_same_unlocked = unlocked.is_some_and(|it| Identity::of(file) == Ok(it));
         match *self {
+            _ if is_same_unlocked && known.is_lossless => {}
+            // The warden has judged whether it may have grown.
+            Self::Input { length, sample: then, .. }
+                if is_same_unlocked && now.st_size > length && sample(file, length as u64) == then => {}
+            Self::LockedEnd(length) if now.st_size != length => {
+                return refusal(
+                    "it was locked, and is not as long as it was; another program may have had that lock since",
+                );
+            }
             // Other programs may append to a log too.
             Self::Length(length) if fcntl_getfl(file)?.contains(OFlags::APPEND) && now.st_size >= length => {}
             Self::Length(length) | Self::Input { length, .. } if now.st_size != length => {

@@ -1,6 +1,7 @@
 //! The initiator's part when machines [leave and join](crate::restart::regrouping), or [hold the job back](crate::restart::stragglers).
 
 use super::{Initiator, MIN_INTERVAL, PAUSE_PATIENCE, RUN_PER_COST};
+use crate::restart::regrouping::Locked;
 use crate::restart::stragglers::{Verdict, undersized};
 use crate::restart::{Driver, HAS_ENDED, Order, Over, Remark, Report, State};
 use std::time::Duration;
@@ -62,13 +63,14 @@ impl<D: Driver> Initiator<'_, D> {
         })
     }
 
-    /// Returns only if something is in the way of the checkpoint.
+    /// Returns only if something is in the way of the checkpoint, or of the change.
     pub(super) async fn regroup(&mut self) -> Result<(), Over> {
         let (term, start) = (self.term, self.term.now());
         planted::bug!(WorkersRunOnAtRegrouping => return self.attempt(false).await?.map_or(Ok(()), |()| self.end_for_changes(true)));
-        let Err(what) = self.attempt(true).await? else { return self.end_for_changes(true) };
-        if self.news()?.0.is_none() && what != HAS_ENDED {
-            self.warn(what);
+        match self.attempt(true).await? {
+            Ok(()) if !self.goes_on_for_locks().await? => return self.end_for_changes(true),
+            Err(what) if self.news()?.0.is_none() && what != HAS_ENDED => self.warn(what),
+            _ => {}
         }
         let (now, cost) = (term.now(), term.now() - start);
         let gap = RETRY_GAP.max(cost * RUN_PER_COST);
@@ -79,6 +81,21 @@ impl<D: Driver> Initiator<'_, D> {
             calls.haste = longest.min(RETRY_GAP.max(2 * calls.haste));
             calls.not_before = now + if calls.leavers.is_empty() { gap } else { gap.min(calls.haste) }
         })
+    }
+
+    /// Lets the workers go on from the checkpoint for a change, if their locks on files are in its way.
+    async fn goes_on_for_locks(&mut self) -> Result<bool, Over> {
+        let judge = |state: &mut State| {
+            state.run.calls.handle_checkpoint(&state.heritage.as_ref()?.undo, self.manifest.id)
+        };
+        let Some(locked) = self.term.change(judge)? else { return Ok(false) };
+        let _ = self.ask(Order::Go).await?;
+        if let Locked::Contended(path) = locked
+            && self.warnings.insert(path.display().to_string())
+        {
+            self.term.say(Remark::AwaitsUnlock(path.as_ref()));
+        }
+        Ok(true)
     }
 
     /// Ends the incarnation.

@@ -49,6 +49,7 @@ impl Recorder {
     /// The records of the locks that these workers have as an interval begins. All machines must have flushed their writes.
     pub fn note_held_locks(&self, workers: impl Iterator<Item = (WorkerId, u32)>) -> Vec<Record> {
         let mut records = Vec::new();
+        let waiters = std::cell::LazyCell::new(|| locks::waiters(self.interval.founder));
         for (reader, pid) in workers {
             for (file, lock) in locks::held_by((self.disks, pid)) {
                 let target = Path::new(&lock.path);
@@ -66,6 +67,9 @@ impl Recorder {
                         reader,
                         seen,
                     }));
+                }
+                if self.locks.is_contended(&lock, &waiters) {
+                    records.push(Record::Contended(lock.path.clone()));
                 }
                 records.push(Record::Held(lock));
             }

@@ -56,7 +56,7 @@ fn a_checkpoint_is_asked_for_before_readings_are_left_out_and_going_back_is_refu
         machine.readings = number - 1;
         log.add(machine.interval, machine.prepare(WorkerId(0), std::process::id(), change));
         let is_due = log.records().any(|it| matches!(it, Record::ManyReadings));
-        (is_due, check_inputs(&log, Default::default(), |_| true).is_ok())
+        (is_due, check_inputs(&log, Default::default(), false, |_| true).is_ok())
     };
     let outcomes = [1, MAX_READ / 2, MAX_READ, MAX_READ + 1].map(&mut read_as);
     assert_eq!(outcomes, [(false, true), (true, true), (true, true), (true, false)]);
@@ -86,7 +86,7 @@ fn follow(promptly_hashed: u64, changed: Option<u64>) -> Result<(), String> {
         log.add(CheckpointId::default(), [machine.settle(), machine.hash_more()].concat());
     }
     log.add(CheckpointId::default(), machine.settle());
-    check_inputs(&log, Peer::default(), |_| true)
+    check_inputs(&log, Peer::default(), false, |_| true)
 }
 
 #[test]
