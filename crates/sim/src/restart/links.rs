@@ -65,6 +65,7 @@ impl Fleet {
 
     fn send(&mut self, me: Peer, to: Peer, letter: Letter) {
         self.watch_for(&letter.note, me, to);
+        self.check_shares(&letter.note, to);
         let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
         let (number, now) =
             (warden.state.number().expect("it works for one"), warden.clock(self.agenda.now()));
@@ -101,6 +102,7 @@ impl Fleet {
             return;
         }
         self.watch_for(&letter.note, from, me);
+        self.press_receiver(&letter.note, me);
         let state = &self.warden(me).expect("it lives").state;
         if state.run.incarnation.as_ref().is_some_and(|it| it.number == number && state.works_for(it)) {
             self.with(me, |state, _| state.handle_letter(letter));

@@ -133,11 +133,16 @@ impl Engine {
         }
     }
 
+    /// The pages that have been spilled since the last time.
+    pub fn take_spilled(&mut self) -> lockclock_memory::PageMap {
+        self.agent.pages.take_spilled()
+    }
+
     /// Learns what the machine lacks of memory.
     pub fn handle_shortage(&mut self, shortage: Shortage) {
         if !self.halted && self.startup.is_none() {
             match shortage {
-                Shortage::Pages(pages) => self.agent.pages.handle_shortage(pages, &mut self.cx),
+                Shortage::Pages(lack) => self.agent.handle_lack(lack, &mut self.cx),
                 Shortage::Fatal { capacity } => self.cx.ask_registry(Ask::OutOfMemory(self.cx.me, capacity)),
             }
             self.run();
@@ -170,6 +175,9 @@ impl Engine {
 
     /// Has a job that has just been formed go on with the threads of a checkpoint.
     pub fn reinstate(&mut self, roster: Roster) {
+        if roster.living().count() > 1 {
+            self.agent.pages.note_threads();
+        }
         if self.cx.is_primary(ShardId::REGISTRY) {
             self.cx.ask_registry(Ask::Reinstate(roster));
         }
