@@ -11,7 +11,7 @@ use std::thread;
 fn start(options: &str, how: &str) -> (Sandbox, Running) {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/open_files.c", &[]);
-    fs::write(sandbox.path("data"), "old\n").unwrap();
+    sandbox.shell("echo old > data").finish().success();
     let name = sandbox.job_name();
     let job = sandbox
         .start(&format!("run --name {name} --nodes 3 --on-failure restart {options} -- ./open_files {how}"));

@@ -328,7 +328,8 @@ impl SavedFile {
     fn restore(&self) -> std::io::Result<u64> {
         let file = rustix::fs::open(&self.path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
         let status = rustix::fs::fstat(&file)?;
-        if status.st_size != self.length {
+        // The warden has judged whether it may have grown.
+        if status.st_size < self.length || status.st_size > self.length && status.st_ino != self.inode {
             return Err(std::io::Error::other(
                 "it is not as long as it was; every machine needs the same file",
             ));
