@@ -261,7 +261,9 @@ fn a_hybrid_program_runs_as_one_rank_of_mpi_and_stops_at_a_function_that_this_la
     let sandbox = Sandbox::new();
     // Natively it then starts no daemon, and opens no connection.
     let alone = "OMPI_MCA_ess_singleton_isolated=1 OMPI_MCA_btl=self OMPI_MCA_pml=ob1 HWLOC_COMPONENTS=-gl TMPDIR=$PWD";
-    for (source, wrapper) in [("hybrid.c", "mpicc"), ("hybrid_fortran.f90", "mpifort")] {
+    for (source, wrapper) in
+        [("hybrid.c", "mpicc"), ("derived_types.c", "mpicc"), ("hybrid_fortran.f90", "mpifort")]
+    {
         let flags =
             sandbox.shell(&format!("{wrapper} --showme:compile; {wrapper} --showme:link")).finish().success();
         let flags = Vec::from_iter(flags.split_whitespace().chain(["-fopenmp"]));
@@ -275,6 +277,10 @@ fn a_hybrid_program_runs_as_one_rank_of_mpi_and_stops_at_a_function_that_this_la
     }
     let job = sandbox.run("run -- ./hybrid sends");
     assert!(job.status.code() == Some(70) && job.stderr.contains("called MPI_Bsend"), "{job:?}");
+    for (mistake, complaint) in [("room", "with room for 4"), ("root", "named rank 1")] {
+        let job = sandbox.run(&format!("run -- ./derived_types {mistake}"));
+        assert!(job.status.code() == Some(70) && job.stderr.contains(complaint), "{job:?}");
+    }
     let job = sandbox.shell("OMPI_COMM_WORLD_SIZE=2 ./lockclock run -- ./hybrid").finish();
     assert!(job.status.code() == Some(70) && job.stderr.contains("leave mpirun out"), "{job:?}");
 }
@@ -316,6 +322,71 @@ fn a_thread_of_python_3_13_stops_the_job_with_the_reason() {
             "{job:?}"
         );
     }
+}
+
+/// The stand-in's function is called by its address, as a callback or generated code would.
+#[test]
+fn so_does_another_thread_that_enters_it_unless_that_has_initialised_it() {
+    let sandbox = Sandbox::new();
+    let source = "void Py_Initialize(void) {} int PyGILState_Ensure(void) { return 7; } long PyGILState_GetThisThreadState(void) { return STATE; }";
+    let program = "#include <pthread.h>
+        int PyGILState_Ensure(void);
+        static void *enter(void *it) { return (void *)(long)PyGILState_Ensure(); }
+        int main(void) { pthread_t it; void *result; enter(0); pthread_create(&it, 0, enter, 0); pthread_join(it, &result); return (long)result; }";
+    for (version, state, status) in [("0x030C00F0", 0, 7), ("0x030D00F0", 0, 70), ("0x030D00F0", 1, 7)] {
+        let build = format!(
+            "echo '{source} long Py_Version = {version};' | $CC -DSTATE={state} -shared -fPIC -xc - -o libpython3.so
+            echo '{program}' | $CC -xc - -L. -lpython3 -Wl,-rpath,$PWD"
+        );
+        let job = sandbox.shell(&format!("{build}; ./lockclock run -- ./a.out")).finish();
+        assert_eq!(
+            (job.status.code(), job.stderr.contains("Python 3.13")),
+            (Some(status), status == 70),
+            "{job:?}"
+        );
+    }
+}
+
+/// The environment that has the old glibc has the newest libstdc++.
+#[test]
+fn threads_share_the_tables_that_libstdcxx_keeps_since_gcc_16() {
+    let folder = format!("{}/lib", std::env::var("OLD_GLIBC").unwrap_or("/opt/old-glibc".into()));
+    let library = format!("{folder}/libstdc++.so.6");
+    if installed(&[&library]) {
+        let sandbox = Sandbox::new();
+        sandbox
+            .compile("tests/programs/libraries/cxx_tables.c", &[&library, &format!("-Wl,-rpath,{folder}")]);
+        compare_in(&sandbox, "./cxx_tables");
+    }
+}
+
+#[test]
+fn a_threads_fortran_unit_has_its_rounding_mode_flags_and_errno() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/rounded_unit.f90", &["-fopenmp"]);
+        compare_in(&sandbox, "./rounded_unit");
+    }
+}
+
+#[test]
+fn libc_may_block_all_signals_as_it_makes_a_threads_scratch_unit() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        let names = sandbox.compile("tests/programs/libraries/scratch_names.c", &["-c"]);
+        sandbox.compile(
+            "tests/programs/libraries/scratch_unit.f90",
+            &["-fopenmp", "-Wl,-z,now", names.to_str().unwrap()],
+        );
+        assert_eq!(sandbox.run("run --on-failure restart -- ./scratch_unit").success().trim(), "7");
+    }
+}
+
+#[test]
+fn a_thread_can_ask_about_a_terminal_as_a_current_glibc_does() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/terminal_request.c", &[]);
+    compare_in(&sandbox, "./terminal_request");
 }
 
 #[test]

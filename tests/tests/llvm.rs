@@ -33,6 +33,39 @@ fn what_clang_makes_otherwise_than_gcc_is_right() {
     is_right("llvm.c", &["-O0", "-fnoopenmp-use-tls", "-no-pie", "-fno-pie"], "--workers-per-node 2");
 }
 
+/// The two runtimes differ, so each build is compared with its own native run.
+#[test]
+fn the_variables_mean_what_they_mean_to_the_programs_own_runtime() {
+    if !installed(&["clang"]) {
+        return;
+    }
+    let (sandbox, source) = (Sandbox::new(), "tests/programs/openmp/variables.c");
+    let compare = |variables: &str, megabytes: u32| {
+        let output = |launcher| {
+            let script = format!(
+                "OMP_WAIT_POLICY=passive OMP_NUM_THREADS=2 {variables} {launcher} ./variables {megabytes}"
+            );
+            sandbox.shell(&script).finish().success()
+        };
+        assert_eq!(output("./lockclock run --nodes 2 --"), output(""), "{variables}");
+    };
+    sandbox.compile_by_clang(source, &["-fopenmp", "-fno-atomic-volatile"]);
+    for variables in [
+        "OMP_NESTED=1 OMP_NUM_THREADS=3,",
+        "OMP_NESTED=.TRUE.",
+        "OMP_NESTED=off OMP_NUM_THREADS=2,3 OMP_MAX_ACTIVE_LEVELS=3",
+        "OMP_PROC_BIND=spread,close",
+        "OMP_ALLOCATOR=omp_default_mem_space:alignment=4096,pool_size=100000,fallback=null_fb",
+    ] {
+        compare(variables, 0);
+    }
+    compare("OMP_STACKSIZE=24MB", 16);
+    compare("KMP_STACKSIZE=25000000 OMP_STACKSIZE=1M", 16);
+    sandbox.compile_marked(source, &["-fopenmp", "-fno-atomic-volatile"]);
+    compare("OMP_NESTED=1 OMP_ALLOCATOR=omp_large_cap_mem_alloc", 0);
+    compare("OMP_PROC_BIND=spread,close KMP_STACKSIZE=1M OMP_STACKSIZE=24M", 16);
+}
+
 #[test]
 fn regions_change_size_and_nest() {
     is_right("regions.c", &[], "");

@@ -25,6 +25,11 @@ program hybrid
     call MPI_Gatherv(from, 2, types(i), to, [2], [1], types(i), 0, all, error)
     print *, findloc(to, 1), count(to == 1)
   end do
+  call MPI_Type_vector(4, 1, 3, MPI_INTEGER1, column, error)
+  call MPI_Type_commit(column, error)
+  to = 0
+  call MPI_Gather([integer(1) :: 1, 2, 3, 4], 4, MPI_INTEGER1, to, 1, column, 0, all, error)
+  print *, to(:12)
   call MPI_Cart_create(all, 2, [1, 1], [.false., .true.], .true., grid, error)
   call MPI_Type_create_subarray(2, [8, 8], [1, 8], [0, 0], MPI_ORDER_FORTRAN, MPI_INTEGER1, column, error)
   call MPI_Type_commit(column, error)

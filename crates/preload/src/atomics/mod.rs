@@ -11,6 +11,7 @@ pub mod asymmetric;
 mod calls;
 mod code;
 mod crawling;
+mod cxx_tables;
 mod doubtful;
 pub mod execs;
 mod execute;

@@ -85,9 +85,9 @@ pub enum Place {
     DepositedSettings,
     Posted,
     Threadprivate,
-    /// Only a lock.
     Allocators,
     Mkl,
+    CxxTables,
     GeneratedCode,
 }
 

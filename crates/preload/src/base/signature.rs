@@ -214,6 +214,8 @@ impl SystemCall {
             SYS_ioctl => match b as c_uint as Ioctl {
                 TCGETS => of([Descriptor, Number, Pointer(Updates(TERMIOS_BYTES, Whole))]),
                 TCSETS | TCSETSW | TCSETSF => of([Descriptor, Number, Pointer(Reads(TERMIOS_BYTES))]),
+                TCGETS2 => of([Descriptor, Number, updates::<termios2>()]),
+                TCSETS2 | TCSETSW2 | TCSETSF2 => of([Descriptor, Number, reads::<termios2>()]),
                 TIOCGWINSZ => of([Descriptor, Number, updates::<winsize>()]),
                 TIOCSWINSZ => of([Descriptor, Number, reads::<winsize>()]),
                 FIONBIO => of([Descriptor, Number, reads::<c_int>()]),

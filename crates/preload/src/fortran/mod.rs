@@ -8,6 +8,7 @@
 mod copies;
 mod items;
 mod library;
+mod numerics;
 mod options;
 mod parameters;
 mod random;
@@ -27,6 +28,7 @@ use crate::trap::place;
 use libc::c_int;
 use library::{Function, Reference, function, procedures};
 use lockclock::runtime;
+use numerics::{Modes, Traces};
 use parameters::{Block, Form, Parameters, Results, Statement};
 use std::ptr::from_mut;
 use std::sync::OnceLock;
@@ -68,16 +70,25 @@ fn is_remote(unit: c_int) -> bool {
 }
 
 fn ask<A: Carried, R: Carried>(work: fn(A) -> Option<R>, argument: A) -> R {
+    fn run<A, R>((work, modes, argument): (usize, Modes, A)) -> Option<(R, Traces)> {
+        // SAFETY: it is the address of such a function, which is the same in every worker.
+        let work = unsafe { std::mem::transmute::<usize, fn(A) -> Option<R>>(work) };
+        let (result, traces) = modes.run(|| work(argument));
+        Some((result?, traces))
+    }
+    let errno = numerics::errno();
     crate::services::mappings::signs::before_giving();
     let ask = || {
         place::tell_if_changed();
-        remote::ask(MAIN, work, argument)
+        remote::ask(MAIN, run::<A, R>, (work as usize, Modes::present(), argument))
     };
-    runtime::pause::forbidden(ask).flatten().unwrap_or_else(|| {
+    let (result, traces) = runtime::pause::forbidden(ask).flatten().unwrap_or_else(|| {
         stop(format_args!(
             "used a Fortran unit, but main has not loaded libgfortran 5; link the program with it"
         ))
-    })
+    });
+    traces.leave(errno);
+    result
 }
 
 fn descriptor_of(unit: c_int) -> c_int {

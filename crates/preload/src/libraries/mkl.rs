@@ -123,10 +123,13 @@ fn call_original(name: &CStr, [a, b, c, d, e]: [usize; 5]) -> c_int {
     unsafe { std::mem::transmute::<usize, unsafe extern "C" fn(usize, ...) -> c_int>(address)(a, b, c, d, e) }
 }
 
-/// MKL has FFTW's functions too.
+/// MKL has FFTW's functions too. Its trigonometric transforms, its solvers of Helmholtz's equation and its convolutions keep plans of their own.
 fn uses_plan(name: &CStr) -> bool {
     let name = name.to_string_lossy().to_lowercase().replace('_', "");
     ["dfticompute", "dfticopy", "dftifree"].iter().any(|start| name.starts_with(start))
+        || ["trigtransform", "helmholtz", "sphp", "sphnp"].iter().any(|family| name.contains(family))
+        || name.starts_with("vsl")
+            && ["convexec", "correxec", "deletetask"].iter().any(|step| name.contains(step))
         || name.contains("fftw") && (name.contains("execute") || name.contains("destroyplan"))
 }
 

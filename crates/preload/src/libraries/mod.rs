@@ -21,6 +21,7 @@ mod llvmlite;
 pub mod loader;
 mod mkl;
 mod mpi;
+pub mod newer_python;
 mod openblas;
 pub mod python;
 pub mod renewal;
@@ -77,21 +78,8 @@ pub fn refuse_thread(routine: usize) {
             }
         ));
     }
-    refuse_newer_python(routine);
+    newer_python::refuse_thread(routine);
     refuse_private_routine(routine);
-}
-
-/// From 3.13 on, Python's threads wait for each other without its global lock, in lists that run through their stacks.
-fn refuse_newer_python(routine: usize) {
-    const FIRST: u64 = 0x030D_0000;
-    let Some(file) = image::around(routine).filter(|file| file.is_interpreter_at(routine)) else { return };
-    // SAFETY: the interpreter has defined it as an `unsigned long`, since 3.11.
-    if file.symbol(c"Py_Version").is_some_and(|version| unsafe { *(version as *const u64) } >= FIRST) {
-        stop(format_args!(
-            "started a thread of Python 3.13 or later, whose own locks cannot work across machines; use Python 3.12 or earlier, \
-             or leave the threads to OpenMP"
-        ));
-    }
 }
 
 /// Stops the job if `routine`, which other threads are about to run, would look for its work in private globals.
@@ -166,6 +154,7 @@ fn take_in(arrivals: &[loader::Arrival], mode: c_int, is_first: bool) {
     }
     if !is_alone() {
         atomics::watch();
+        arrivals.iter().for_each(|it| newer_python::guard(&it.object));
         crate::trust::survey();
     }
 }

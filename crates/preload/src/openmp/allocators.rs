@@ -2,19 +2,28 @@
 //!
 //! All kinds of memory are the shared heap, so only the traits for alignment, the pool's size and the fallback count.
 
-use super::exports::exports;
-use super::with_task;
-use crate::base::commons::{self, Place};
+use super::exports::{exports, is_llvms};
+use super::{variables, with_task};
+use crate::base::commons::{self, Place, Record};
 use crate::base::context::in_program;
+use crate::base::program::first_variable;
 use crate::base::stop;
 use crate::heap::malloc::{allocate_aligned, release};
 use libc::{c_int, c_void};
+use lockclock::runtime;
 use std::ptr::null_mut;
+use std::sync::OnceLock;
 
 /// What `malloc` gives.
 const ALIGNMENT: usize = 16;
 /// The predefined allocators have numbers below this.
 const FIRST_ADDRESS: usize = 4096;
+/// The kinds of memory, in the order of those numbers. The first five are spaces too.
+const KINDS: [&str; 8] = ["default", "large_cap", "const", "high_bw", "low_lat", "cgroup", "pteam", "thread"];
+
+/// The allocator whose traits `OMP_ALLOCATOR` gives. Each thread reads those itself, so only the count of bytes is kept here.
+// SAFETY: zeroes count no bytes, and the rest is never read.
+static DESCRIBED: Record<Allocator> = unsafe { Record::at(Place::Allocators) };
 
 /// An `omp_alloctrait_t`.
 #[repr(C)]
@@ -64,10 +73,61 @@ fn from_heap(alignment: usize, bytes: usize) -> *mut c_void {
     allocate_aligned(alignment, bytes, (from_heap as *const ()).addr())
 }
 
+/// Those of a text such as `omp_default_mem_space:alignment=64,pool_size=4096`.
+fn described_traits(text: &str) -> Option<Vec<Trait>> {
+    let (space, traits) = text.split_once(':').unwrap_or((text, ""));
+    KINDS[..5].iter().find(|kind| space == format!("omp_{kind}_mem_space"))?;
+    let parse = |text: &str| {
+        let (key, value) = match text.split_once('=')? {
+            ("alignment", bytes) => {
+                (ALIGNED_TO, bytes.parse().ok().filter(|it: &usize| it.is_power_of_two())?)
+            }
+            ("pool_size", bytes) => (POOL_SIZE, bytes.parse().ok()?),
+            ("fallback", "null_fb") => (FALLBACK, TO_NULL),
+            ("fallback", "abort_fb") => (FALLBACK, TO_ABORT),
+            ("fallback", "default_mem_fb") | ("sync_hint" | "access" | "pinned" | "partition", _) => (0, 0),
+            _ => return None,
+        };
+        Some(Trait { key, value })
+    };
+    traits.split_terminator(',').map(parse).collect()
+}
+
+impl Allocator {
+    fn with(traits: &[Trait]) -> Self {
+        // The last number stands for a trait's default.
+        let value =
+            |key| traits.iter().rfind(|it| it.key == key).map(|it| it.value).filter(|&it| it != usize::MAX);
+        Self {
+            alignment: value(ALIGNED_TO).unwrap_or(1),
+            pool_bytes: value(POOL_SIZE),
+            used_bytes: 0,
+            fallback: value(FALLBACK).unwrap_or(0),
+            fallback_allocator: value(FALLBACK_ALLOCATOR)
+                .map_or(Handle::DEFAULT_MEMORY, |it| Handle(it as _)),
+        }
+    }
+}
+
 impl Handle {
     pub const DEFAULT_MEMORY: Self = Self(std::ptr::without_provenance_mut(1));
 
+    /// That for a value of `OMP_ALLOCATOR`. libomp has no special kinds of memory, and takes the default for each.
+    pub fn named(text: &str) -> Option<Self> {
+        match KINDS.iter().position(|kind| text == format!("omp_{kind}_mem_alloc")) {
+            Some(_) if is_llvms() => Some(Self::DEFAULT_MEMORY),
+            Some(index) => Some(Self(std::ptr::without_provenance_mut(index + 1))),
+            None => described_traits(text).map(|_| Self(DESCRIBED.pointer())),
+        }
+    }
+
     fn traits(self) -> Option<Allocator> {
+        if self.0 == DESCRIBED.pointer() {
+            static TRAITS: OnceLock<Option<Vec<Trait>>> = OnceLock::new();
+            let read =
+                || described_traits(&variables::normalised(first_variable(b"OMP_ALLOCATOR")?.to_str().ok()?));
+            return runtime::privately(|| TRAITS.get_or_init(read)).as_deref().map(Allocator::with);
+        }
         // SAFETY: the program has not destroyed it.
         (self.0.addr() >= FIRST_ADDRESS).then(|| unsafe { self.0.read() })
     }
@@ -180,17 +240,8 @@ unsafe extern "C" fn resize(block: *mut c_void, bytes: usize, allocator: Handle)
 
 unsafe extern "C" fn create(_space: usize, count: c_int, traits: *const Trait) -> Handle {
     // SAFETY: the program has given so many.
-    let traits = (0..count).map(|index| unsafe { &*traits.add(index as usize) });
-    // The last number stands for a trait's default.
-    let value =
-        |key| traits.clone().rfind(|it| it.key == key).map(|it| it.value).filter(|&it| it != usize::MAX);
-    let allocator = Allocator {
-        alignment: value(ALIGNED_TO).unwrap_or(1),
-        pool_bytes: value(POOL_SIZE),
-        used_bytes: 0,
-        fallback: value(FALLBACK).unwrap_or(0),
-        fallback_allocator: value(FALLBACK_ALLOCATOR).map_or(Handle::DEFAULT_MEMORY, |it| Handle(it as _)),
-    };
+    let traits = (count > 0).then(|| unsafe { std::slice::from_raw_parts(traits, count as usize) });
+    let allocator = Allocator::with(traits.unwrap_or_default());
     let place = allocator.alignment.is_power_of_two().then(|| from_heap(ALIGNMENT, size_of::<Allocator>()));
     let place = place.unwrap_or(null_mut()).cast::<Allocator>();
     if !place.is_null() {
@@ -201,7 +252,7 @@ unsafe extern "C" fn create(_space: usize, count: c_int, traits: *const Trait) -
 }
 
 unsafe extern "C" fn destroy(allocator: Handle) {
-    if allocator.traits().is_some() {
+    if allocator.traits().is_some() && allocator.0 != DESCRIBED.pointer() {
         // SAFETY: `create` allocated it.
         unsafe { release(allocator.0.cast()) };
     }

@@ -27,6 +27,7 @@ mod settings;
 mod task_reductions;
 mod tasks;
 mod team;
+mod variables;
 mod worksharing;
 
 pub use pool::dismiss_all;

@@ -4,12 +4,12 @@ use super::allocators::Handle;
 use super::exports::is_llvms;
 use super::lineage::{Lineage, MAX_ACTIVE_LEVELS};
 use super::schedule::{Kind, Schedule};
+use super::variables::{self, boolean, positive, read, schedule};
 use crate::base::context::MAIN;
 use crate::base::cores::{cores, processors};
 use crate::base::program::program;
 use lockclock::runtime;
 use lockclock_protocol::job::Welcome;
-use std::env;
 
 /// Each task has its own, and passes them on to the regions and tasks that it makes.
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ pub struct Settings {
     /// For `schedule(runtime)`.
     pub schedule: Schedule,
     pub stack_bytes: Option<usize>,
-    /// What `omp_set_default_allocator` was given.
+    /// What `omp_set_default_allocator` or `OMP_ALLOCATOR` has given.
     pub allocator: Handle,
     /// What a `teams` construct has unless it says otherwise: how many, and the thread limit of each. 0 if not set.
     pub max_teams: u32,
@@ -38,10 +38,14 @@ pub struct Settings {
 
 impl Settings {
     pub fn from_environment() -> Self {
-        let sizes = read("OMP_NUM_THREADS", |list| list.split(',').map(positive).collect::<Option<Vec<_>>>());
-        let is_nested =
-            read("OMP_NESTED", boolean).unwrap_or(sizes.as_ref().is_some_and(|sizes| sizes.len() > 1));
-        let levels = read("OMP_MAX_ACTIVE_LEVELS", |text| text.parse().ok());
+        let sizes = read("OMP_NUM_THREADS", variables::sizes);
+        let nesting = read("OMP_NESTED", boolean);
+        let has_lists =
+            || sizes.as_ref().is_some_and(|sizes| sizes.len() > 1) || variables::binds_several_levels();
+        let is_nested = nesting.unwrap_or_else(has_lists);
+        // libomp lets a false `OMP_NESTED` overrule this.
+        let levels = read("OMP_MAX_ACTIVE_LEVELS", |text| text.parse().ok())
+            .filter(|&levels| levels == 0 || nesting != Some(false) || !is_llvms());
         let has_sizes = sizes.is_some();
         sizes.iter().filter(|_| !is_nested).for_each(|sizes| warn_of_idle_machines(sizes[0]));
         let sizes = sizes.unwrap_or_else(|| vec![processors()]);
@@ -58,10 +62,8 @@ impl Settings {
             dynamic: read("OMP_DYNAMIC", boolean).unwrap_or(false),
             displays_affinity: read("OMP_DISPLAY_AFFINITY", boolean).unwrap_or(false),
             schedule: read("OMP_SCHEDULE", schedule).unwrap_or_else(usual_schedule),
-            stack_bytes: ["OMP_STACKSIZE", "GOMP_STACKSIZE", "KMP_STACKSIZE"]
-                .into_iter()
-                .find_map(|it| read(it, bytes)),
-            allocator: Handle::DEFAULT_MEMORY,
+            stack_bytes: variables::stack_bytes(),
+            allocator: read("OMP_ALLOCATOR", Handle::named).unwrap_or(Handle::DEFAULT_MEMORY),
             max_teams: read("OMP_NUM_TEAMS", positive).unwrap_or(0),
             teams_thread_limit: read("OMP_TEAMS_THREAD_LIMIT", positive).unwrap_or(0),
             team_number: 0,
@@ -122,40 +124,4 @@ fn warn_of_idle_machines(threads: u32) {
             "OMP_NUM_THREADS={threads} leaves half of the {machines} machines idle, or more; unset it, or set it to {places}"
         ));
     }
-}
-
-/// A variable's value. libgomp has complained of one that makes no sense.
-fn read<T>(name: &str, parse: impl FnOnce(&str) -> Option<T>) -> Option<T> {
-    parse(&env::var(name).ok()?.replace(char::is_whitespace, "").to_lowercase())
-}
-
-fn positive(text: &str) -> Option<u32> {
-    text.parse().ok().filter(|&number| number > 0)
-}
-
-fn boolean(text: &str) -> Option<bool> {
-    text.parse().ok()
-}
-
-/// Such as `monotonic:dynamic,4`.
-fn schedule(text: &str) -> Option<Schedule> {
-    let (modifier, text) = text.split_once(':').unwrap_or(("", text));
-    let (kind, chunk) = text.split_once(',').unwrap_or((text, "0"));
-    let kind = match kind {
-        "static" => Kind::Static,
-        "dynamic" => Kind::Dynamic,
-        "guided" => Kind::Guided,
-        "auto" => Kind::Auto,
-        _ => return None,
-    };
-    let monotonic = modifier == "monotonic" || modifier.is_empty() && kind == Kind::Static && !is_llvms();
-    Some(Schedule { monotonic, ..Schedule::new(kind, chunk.parse().ok()?) })
-}
-
-/// Such as `64m`. A bare number counts kilobytes.
-fn bytes(text: &str) -> Option<usize> {
-    let units = [("b", 0), ("k", 10), ("m", 20), ("g", 30), ("", 10)];
-    let (number, shift) =
-        units.into_iter().find_map(|(unit, shift)| Some((text.strip_suffix(unit)?, shift)))?;
-    number.parse::<usize>().ok()?.checked_mul(1 << shift)
 }

@@ -70,7 +70,7 @@ fn serve(info: &libc::siginfo_t, context: &mut ucontext_t) {
                 let make = |call| shelter::is_needed_for(call).then(|| SystemCall::make_staged(call));
                 shelter::whole(call, |call| rank::consider(call).or_else(|| make(call)))
             }),
-        true => serve_watched(call),
+        true => masks::keep_traps_open(call, context).or_else(|| serve_watched(call)),
         false => loader::steer(call, site as usize)
             .or_else(|| services::serve_anyone(call, site as usize, context))
             .or_else(|| crate::trust::around_system_call(call, consider)),

@@ -97,16 +97,31 @@ pub fn with_open_set<R>(call: SystemCall, make: impl FnOnce(SystemCall) -> R) ->
     (set != asked).then(|| make(unsafe { call.with(1, (&raw const set).expose_provenance()) }))
 }
 
+/// For a thread that is not the program's, and whose calls are trapped. libc blocks all signals around some calls of its own.
+pub fn keep_traps_open(call: SystemCall, context: &mut ucontext_t) -> Emulated {
+    (call.number == libc::SYS_rt_sigprocmask).then(|| {
+        let before = *mask_of(context);
+        *mask_of(context) = Signals(asked_for(call, before)?).without(libc::SIGSYS).0;
+        call.places(2).for_each(|old| old.copy_from_slice(&before.to_ne_bytes()));
+        Ok(0)
+    })
+}
+
+/// The mask that a `sigprocmask` is to leave.
+fn asked_for(call: SystemCall, before: u64) -> Result<u64, Errno> {
+    match (call.words(1), call.arguments[0] as c_int) {
+        (None, _) => Ok(before),
+        (Some([set]), libc::SIG_BLOCK) => Ok(before | set),
+        (Some([set]), libc::SIG_UNBLOCK) => Ok(before & !set),
+        (Some([set]), libc::SIG_SETMASK) => Ok(set),
+        _ => Err(Errno::INVAL),
+    }
+}
+
 /// `sigprocmask`, on the mask that counts: the one that the handler's return puts back.
 fn change(call: SystemCall, context: &mut ucontext_t) -> Result<usize, Errno> {
     let before = *mask_of(context);
-    let asked = match (call.words(1), call.arguments[0] as c_int) {
-        (None, _) => before,
-        (Some([set]), libc::SIG_BLOCK) => before | set,
-        (Some([set]), libc::SIG_UNBLOCK) => before & !set,
-        (Some([set]), libc::SIG_SETMASK) => set,
-        _ => return Err(Errno::INVAL),
-    };
+    let asked = asked_for(call, before)?;
     // The signal for a halt is blocked only while the runtime has put it off.
     let after = opened(asked) | asked & before & Signals(0).with(JOB_ENDED).0;
     *mask_of(context) = if is_rank() { shelter::reopened(Signals(after), call).0 } else { after };

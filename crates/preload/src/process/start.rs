@@ -92,7 +92,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     ending::start();
     children::start();
     strays::note_ignored();
-    runtime::on_trap(atomics::serve);
+    runtime::on_trap(|context| atomics::serve(context) || crate::libraries::newer_python::serve(context));
     share_memory();
     arenas::choose(launch.whole_stack_bytes(), &launch.lenders, |thread| {
         descriptors::owners().contains(&thread)

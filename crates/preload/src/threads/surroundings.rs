@@ -53,6 +53,7 @@ impl Surroundings {
     /// To be called by the program's thread.
     pub fn restore(&self) {
         atomics::adopt(&self.atomics, self.atomics_have_one_lock);
+        crate::base::image::objects().iter().for_each(crate::libraries::newer_python::guard);
         trust::adopt(self.is_strict);
         self.settings.restore();
         self.fortran.inspect(fortran::Options::restore);

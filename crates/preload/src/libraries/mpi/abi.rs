@@ -1,16 +1,17 @@
 //! The handles of MPI's two families: Open MPI's are addresses of its globals, and MPICH's are numbers, as are Intel MPI's.
 
+use super::layout::Layout;
 use crate::base::image;
-use crate::base::stop;
 use libc::c_int;
 use lockclock::runtime;
 use std::ffi::{CStr, CString};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU8;
 
 /// A communicator or a type. MPICH's fill only the lower half.
 pub type Handle = usize;
 
-/// Open MPI's predefined types: the end of each one's name, its number in Fortran, and its extent.
+/// Open MPI's predefined types: the end of each one's name, its number in Fortran, and its size.
 #[rustfmt::skip]
 const TYPES: [(&str, c_int, usize); 51] = [
     ("byte", 1, 1), ("packed", 2, 1), ("character", 5, 1), ("logical", 6, 4), ("integer", 7, 4), ("integer1", 8, 1),
@@ -19,9 +20,15 @@ const TYPES: [(&str, c_int, usize); 51] = [
     ("2dblprec", 24, 16), ("2integer", 25, 8), ("char", 34, 1), ("unsigned_char", 35, 1), ("signed_char", 36, 1),
     ("short", 37, 2), ("unsigned_short", 38, 2), ("int", 39, 4), ("unsigned", 40, 4), ("long", 41, 8), ("unsigned_long", 42, 8),
     ("long_long_int", 43, 8), ("unsigned_long_long", 44, 8), ("float", 45, 4), ("double", 46, 8), ("long_double", 47, 16),
-    ("float_int", 48, 8), ("double_int", 49, 16), ("long_int", 51, 16), ("2int", 52, 8), ("cxx_bool", 54, 1), ("cxx_cplex", 55, 8),
+    ("float_int", 48, 8), ("double_int", 49, 12), ("long_int", 51, 12), ("2int", 52, 8), ("cxx_bool", 54, 1), ("cxx_cplex", 55, 8),
     ("cxx_dblcplex", 56, 16), ("int8_t", 58, 1), ("uint8_t", 59, 1), ("int32_t", 62, 4), ("uint32_t", 63, 4), ("int64_t", 64, 8),
     ("uint64_t", 65, 8), ("aint", 66, 8), ("c_bool", 68, 1), ("c_float_complex", 69, 8), ("c_double_complex", 70, 16),
+];
+/// Those of them that are two numbers, and so have half their size as their alignment.
+#[rustfmt::skip]
+const TWOFOLD: [&str; 13] = [
+    "cplex", "complex8", "complex16", "dblcplex", "2real", "2dblprec", "2integer", "float_int", "2int", "cxx_cplex", "cxx_dblcplex",
+    "c_float_complex", "c_double_complex",
 ];
 /// Each [`Constant`]: its name in Open MPI, its number in that one's Fortran, and its value in MPICH.
 const CONSTANTS: [(&CStr, c_int, Handle); 6] = [
@@ -32,12 +39,13 @@ const CONSTANTS: [(&CStr, c_int, Handle); 6] = [
     (c"ompi_request_null", 0, 0x2c00_0000),
     (c"ompi_request_empty", 1, 0x6c00_0010),
 ];
-/// The objects that the program makes have no state beyond a code, which is part of their handles. So any thread can use them.
+/// Each object that the program makes has a code, which is part of its handle. A grid has no other state.
 pub const CODES: usize = 512;
+pub const TYPE_CODES: usize = 1 << 20;
 /// The number of the one with code 0.
 const FIRST_MADE: u32 = 0x5a00_0000;
 /// What Open MPI's handles for them point to, since its bindings for Fortran may look at an object's flags.
-static BLANK: [u8; 2 * CODES] = [0; 2 * CODES];
+static BLANK: [AtomicU8; TYPE_CODES + CODES] = [const { AtomicU8::new(0) }; _];
 pub const SUCCESS: c_int = 0;
 
 #[derive(Clone, Copy)]
@@ -54,6 +62,9 @@ pub enum Constant {
 const MPICHS_PLAIN: u8 = 0x4c;
 /// And that of its pairs of a `float`, a `double` or a `long` with an `int`, which the last byte tells apart.
 const MPICHS_PAIR: u8 = 0x8c;
+/// The last bytes of its plain types that are two numbers.
+const MPICHS_TWOFOLD: [u8; 15] =
+    [0x16, 0x1e, 0x20, 0x21, 0x22, 0x23, 0x28, 0x2a, 0x2c, 0x34, 0x35, 0x36, 0x40, 0x41, 0x42];
 
 pub enum Abi {
     /// In the order of the tables above.
@@ -93,6 +104,11 @@ impl Abi {
         if let Self::Mpich = self { (-1, -2) } else { (-2, -1) }
     }
 
+    /// `MPI_ORDER_C`.
+    pub fn order_of_c(&self) -> c_int {
+        if let Self::Mpich = self { 56 } else { 0 }
+    }
+
     pub fn constant(&self, which: Constant) -> Handle {
         if let Self::OpenMpi { constants, .. } = self {
             constants[which as usize]
@@ -108,6 +124,15 @@ impl Abi {
 
     pub fn code_of(&self, handle: Handle) -> usize {
         (handle as u32).wrapping_sub(self.made(0) as u32) as usize
+    }
+
+    /// # Safety
+    /// The array must reach so far.
+    pub unsafe fn handle_at(&self, array: *const Handle, index: usize) -> Handle {
+        // SAFETY: the caller's promise.
+        unsafe {
+            if let Self::Mpich = self { *array.cast::<u32>().add(index) as Handle } else { *array.add(index) }
+        }
     }
 
     /// Puts a handle at an index of an array, and gives the one that was there.
@@ -144,19 +169,22 @@ impl Abi {
         }
     }
 
-    /// How many bytes an item of a type takes in an array.
-    pub fn extent(&self, kind: Handle) -> usize {
-        let extent = match (self, (kind as u32).to_be_bytes()) {
+    /// That of a predefined type, unless it is a rare one.
+    pub fn plain_layout(&self, kind: Handle) -> Option<Layout> {
+        let (size, is_twofold) = match (self, (kind as u32).to_be_bytes()) {
             (Self::OpenMpi { types, .. }, _) => {
-                types.iter().position(|&it| it == Some(kind)).map(|at| TYPES[at].2)
+                let (name, _, size) = TYPES[types.iter().position(|&it| it == Some(kind))?];
+                (size, TWOFOLD.contains(&name))
             }
-            (Self::Mpich, [MPICHS_PLAIN, _, size, _]) => Some(size.into()),
-            (Self::Mpich, [MPICHS_PAIR, 0, 0, which]) => [8, 16, 16].get(usize::from(which)).copied(),
-            (Self::Mpich, _) => None,
+            (Self::Mpich, [MPICHS_PLAIN, _, size @ 1..=u8::MAX, which]) => {
+                (size.into(), MPICHS_TWOFOLD.contains(&which))
+            }
+            (Self::Mpich, [MPICHS_PAIR, 0, 0, which]) => {
+                *[(8, true), (12, false), (12, false)].get(usize::from(which))?
+            }
+            (Self::Mpich, _) => return None,
         };
-        extent.unwrap_or_else(|| {
-            stop(format_args!("had MPI copy items of a derived or rare type, which lockclock's single rank cannot; use MPI_BYTE"))
-        })
+        Some(Layout::plain(size, 1 << (size.ilog2() - u32::from(is_twofold))))
     }
 
     /// The numbers in Fortran and the handles of these constants, and of the plain types if the constants are types too.

@@ -1,6 +1,7 @@
 //! What MPI's functions come to when there is one rank. Each leaves out the last arguments, if it has no use for them.
 
 use super::abi::{Constant, Handle, SUCCESS, abi, answer, answer_with};
+use super::types::Buffer;
 use crate::base::context::{MAIN, ProcessWide, me};
 use crate::base::stop;
 use crate::remote;
@@ -53,17 +54,17 @@ pub fn named(name: &str) -> Option<usize> {
         "Type_c2f" => number_of::<1> as _,
         "Request_f2c" => handle_of::<2> as _,
         "Request_c2f" => number_of::<2> as _,
-        // No call fails, and no operation is ever applied.
-        "Barrier"
-        | "Bcast"
-        | "Pcontrol"
-        | "Comm_set_errhandler"
-        | "Errhandler_f2c"
-        | "Op_f2c"
-        | "Info_f2c" => nothing as _,
-        "Reduce" | "Allreduce" | "Scan" => reduce as _,
-        "Gather" | "Allgather" | "Scatter" | "Alltoall" => copy as _,
-        "Gatherv" | "Allgatherv" => gather_at as _,
+        // No call returns an error, and no operation is ever applied.
+        "Barrier" | "Pcontrol" | "Comm_set_errhandler" | "Errhandler_f2c" | "Op_f2c" | "Info_f2c" => {
+            nothing as _
+        }
+        "Bcast" => broadcast as _,
+        "Allreduce" | "Scan" => reduce as _,
+        "Reduce" => reduce_to_root as _,
+        "Allgather" | "Alltoall" => copy as _,
+        "Gather" | "Scatter" => copy_at_root as _,
+        "Allgatherv" => gather_at as _,
+        "Gatherv" => gather_at_root as _,
         "Scatterv" => scatter_from as _,
         "Alltoallv" => exchange as _,
         _ => return None,
@@ -145,7 +146,10 @@ unsafe extern "C" fn processor_name(name: *mut c_char, length: &mut c_int) -> c_
     }
 }
 
-extern "C" fn property<const VALUE: c_int>(_: Handle, place: &mut c_int) -> c_int {
+extern "C" fn property<const VALUE: c_int>(communicator: Handle, place: &mut c_int) -> c_int {
+    if communicator as u32 == abi().constant(Constant::NoCommunicator) as u32 {
+        stop(format_args!("asked MPI about the ranks of MPI_COMM_NULL"));
+    }
     answer(place, VALUE)
 }
 
@@ -184,61 +188,97 @@ extern "C" fn number_of<const CLASS: usize>(handle: Handle) -> c_int {
     abi().number_of(CLASSES[CLASS], handle)
 }
 
-unsafe extern "C" fn copy(from: *mut u8, count: c_int, kind: Handle, to: *mut u8) -> c_int {
-    if count > 0 && !abi().is_in_place(from) && !abi().is_in_place(to) {
-        // SAFETY: the program owes two buffers of that many items.
-        unsafe { from.copy_to(to, count as usize * abi().extent(kind)) };
+pub fn refuse_other(rank: c_int) -> c_int {
+    if rank != 0 {
+        stop(format_args!("named rank {rank} to MPI, but a job is a single rank"));
     }
     SUCCESS
 }
 
-/// Where the item with this index lies.
-fn item(buffer: *mut u8, index: c_int, kind: Handle) -> *mut u8 {
-    buffer.wrapping_offset(index as isize * abi().extent(kind) as isize)
+extern "C" fn broadcast(_buffer: usize, _count: c_int, _kind: Handle, root: c_int) -> c_int {
+    refuse_other(root)
 }
 
-unsafe extern "C" fn reduce(from: *mut u8, to: *mut u8, count: c_int, kind: Handle) -> c_int {
-    // SAFETY: as there.
-    unsafe { copy(from, count, kind, to) }
-}
-
-unsafe extern "C" fn gather_at(
+unsafe extern "C" fn copy(
     from: *mut u8,
     count: c_int,
     kind: Handle,
     to: *mut u8,
-    _counts: usize,
-    at: &c_int,
+    room: c_int,
     to_kind: Handle,
 ) -> c_int {
-    // SAFETY: as there.
-    unsafe { copy(from, count, kind, item(to, *at, to_kind)) }
+    // SAFETY: the program owes two such buffers.
+    unsafe { Buffer::new(from, count, kind).send_to(&Buffer::new(to, room, to_kind)) };
+    SUCCESS
 }
 
+#[rustfmt::skip]
+unsafe extern "C" fn copy_at_root(
+    from: *mut u8, count: c_int, kind: Handle,
+    to: *mut u8, room: c_int, to_kind: Handle, root: c_int,
+) -> c_int {
+    refuse_other(root);
+    // SAFETY: as there.
+    unsafe { copy(from, count, kind, to, room, to_kind) }
+}
+
+unsafe extern "C" fn reduce(from: *mut u8, to: *mut u8, count: c_int, kind: Handle) -> c_int {
+    // SAFETY: as there.
+    unsafe { copy(from, count, kind, to, count, kind) }
+}
+
+unsafe extern "C" fn reduce_to_root(
+    from: *mut u8,
+    to: *mut u8,
+    count: c_int,
+    kind: Handle,
+    _operation: Handle,
+    root: c_int,
+) -> c_int {
+    // SAFETY: as there.
+    unsafe { copy_at_root(from, count, kind, to, count, kind, root) }
+}
+
+#[rustfmt::skip]
+unsafe extern "C" fn gather_at(
+    from: *mut u8, count: c_int, kind: Handle,
+    to: *mut u8, room: &c_int, at: &c_int, to_kind: Handle,
+) -> c_int {
+    // SAFETY: as there.
+    unsafe { Buffer::new(from, count, kind).send_to(&Buffer { index: *at, ..Buffer::new(to, *room, to_kind) }) };
+    SUCCESS
+}
+
+#[rustfmt::skip]
+unsafe extern "C" fn gather_at_root(
+    from: *mut u8, count: c_int, kind: Handle,
+    to: *mut u8, room: &c_int, at: &c_int, to_kind: Handle, root: c_int,
+) -> c_int {
+    refuse_other(root);
+    // SAFETY: as there.
+    unsafe { gather_at(from, count, kind, to, room, at, to_kind) }
+}
+
+#[rustfmt::skip]
 unsafe extern "C" fn scatter_from(
-    from: *mut u8,
-    count: &c_int,
-    at: &c_int,
-    kind: Handle,
-    to: *mut u8,
+    from: *mut u8, count: &c_int, at: &c_int, kind: Handle,
+    to: *mut u8, room: c_int, to_kind: Handle, root: c_int,
 ) -> c_int {
+    refuse_other(root);
     // SAFETY: as there.
-    unsafe { copy(item(from, *at, kind), *count, kind, to) }
+    unsafe { Buffer { index: *at, ..Buffer::new(from, *count, kind) }.send_to(&Buffer::new(to, room, to_kind)) };
+    SUCCESS
 }
 
+#[rustfmt::skip]
 unsafe extern "C" fn exchange(
-    from: *mut u8,
-    count: *const c_int,
-    from_at: *const c_int,
-    kind: Handle,
-    to: *mut u8,
-    _counts: usize,
-    at: &c_int,
-    to_kind: Handle,
+    from: *mut u8, count: *const c_int, from_at: *const c_int, kind: Handle,
+    to: *mut u8, room: &c_int, at: &c_int, to_kind: Handle,
 ) -> c_int {
-    if abi().is_in_place(from) {
-        return SUCCESS;
+    if !abi().is_in_place(from) {
+        let receiver = Buffer { index: *at, ..Buffer::new(to, *room, to_kind) };
+        // SAFETY: as there. Only a call in place may leave the lists out.
+        unsafe { Buffer { index: *from_at, ..Buffer::new(from, *count, kind) }.send_to(&receiver) };
     }
-    // SAFETY: as there. Only a call in place may leave the lists out.
-    unsafe { scatter_from(from, &*count, &*from_at, kind, item(to, *at, to_kind)) }
+    SUCCESS
 }

@@ -1,8 +1,10 @@
-//! What a stencil code calls even when it has no neighbour: Cartesian grids, types for its halos, and messages to `MPI_PROC_NULL`.
+//! What a stencil code calls even when it has no neighbour: Cartesian grids, and messages to `MPI_PROC_NULL`.
 //!
 //! Only `MPI_Sendrecv` may go to the rank itself, so no message ever waits, and every request is finished from the start.
 
 use super::abi::{CODES, Constant, Handle, SUCCESS, abi, answer, answer_with};
+use super::functions::refuse_other;
+use super::types::Buffer;
 use crate::base::stop;
 use libc::c_int;
 
@@ -18,13 +20,6 @@ pub fn named(name: &str) -> Option<usize> {
         "Cart_coords" => coordinates as _,
         "Cart_rank" => rank_at as _,
         "Cart_shift" => neighbours as _,
-        "Type_contiguous" => derive_from_two as _,
-        "Type_vector" | "Type_create_hvector" | "Type_indexed" | "Type_create_struct" => {
-            derive_from_four as _
-        }
-        "Type_create_subarray" => derive_from_six as _,
-        "Type_commit" => commit as _,
-        "Type_free" => free_type as _,
         "Send" | "Ssend" => send as _,
         "Recv" => receive as _,
         "Isend" | "Issend" | "Irecv" => begin as _,
@@ -46,10 +41,12 @@ unsafe fn fill(array: *mut c_int, count: c_int, item: impl Fn(usize) -> c_int) -
 }
 
 unsafe extern "C" fn choose_sides(ranks: c_int, count: c_int, sides: *mut c_int) -> c_int {
+    // SAFETY: here and below, the program owes arrays of the lengths that it gives, and room for each result.
+    let ranks = (0..count as usize).map(|at| unsafe { *sides.add(at) }).fold(ranks, c_int::max);
     if ranks != 1 {
         stop(format_args!("called MPI_Dims_create for {ranks} ranks, but a job is a single one"));
     }
-    // SAFETY: here and below, the program owes arrays of the lengths that it gives, and room for each result.
+    // SAFETY: as above.
     unsafe { fill(sides, count, |_| 1) }
 }
 
@@ -83,7 +80,14 @@ fn dimensions(grid: Handle) -> c_int {
 }
 
 fn is_periodic(grid: Handle, dimension: usize) -> bool {
-    dimension < dimensions(grid) as usize && abi().code_of(grid) >> dimension & 1 == 1
+    if dimension >= dimensions(grid) as usize {
+        stop(format_args!(
+            "asked MPI about dimension {} of a grid that has {}",
+            dimension as c_int,
+            dimensions(grid)
+        ));
+    }
+    abi().code_of(grid) >> dimension & 1 == 1
 }
 
 extern "C" fn count_sides(grid: Handle, count: &mut c_int) -> c_int {
@@ -105,12 +109,18 @@ unsafe extern "C" fn describe_grid(
     }
 }
 
-unsafe extern "C" fn coordinates(grid: Handle, _rank: c_int, room: c_int, place: *mut c_int) -> c_int {
+unsafe extern "C" fn coordinates(grid: Handle, rank: c_int, room: c_int, place: *mut c_int) -> c_int {
+    refuse_other(rank);
     // SAFETY: as above.
     unsafe { fill(place, room.min(dimensions(grid)), |_| 0) }
 }
 
-extern "C" fn rank_at(_: Handle, _coordinates: usize, rank: &mut c_int) -> c_int {
+unsafe extern "C" fn rank_at(grid: Handle, coordinates: *const c_int, rank: &mut c_int) -> c_int {
+    // SAFETY: as above.
+    if (0..dimensions(grid) as usize).any(|at| unsafe { *coordinates.add(at) } != 0 && !is_periodic(grid, at))
+    {
+        stop(format_args!("called MPI_Cart_rank for a place beyond the grid, which has a single rank"));
+    }
     answer(rank, 0)
 }
 
@@ -125,39 +135,6 @@ unsafe extern "C" fn neighbours(
     // SAFETY: as above.
     unsafe { (*before, *after) = (rank, rank) };
     SUCCESS
-}
-
-/// Nothing is kept of a derived type, so it serves only where no byte is copied.
-unsafe extern "C" fn derive_from_two(_: usize, _: usize, new: *mut Handle) -> c_int {
-    // SAFETY: as above.
-    unsafe { answer_with(new, abi().made(0)) }
-}
-
-unsafe extern "C" fn derive_from_four(_: usize, _: usize, _: usize, _: usize, new: *mut Handle) -> c_int {
-    // SAFETY: as above.
-    unsafe { derive_from_two(0, 0, new) }
-}
-
-unsafe extern "C" fn derive_from_six(
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    _: usize,
-    new: *mut Handle,
-) -> c_int {
-    // SAFETY: as above.
-    unsafe { derive_from_two(0, 0, new) }
-}
-
-extern "C" fn commit() -> c_int {
-    SUCCESS
-}
-
-unsafe extern "C" fn free_type(kind: *mut Handle) -> c_int {
-    // SAFETY: as above.
-    unsafe { answer_with(kind, abi().constant(Constant::NoType)) }
 }
 
 fn nobody() -> c_int {
@@ -203,7 +180,7 @@ unsafe extern "C" fn begin(
 
 #[rustfmt::skip]
 unsafe extern "C" fn exchange(
-    from: *const u8, count: c_int, kind: Handle, target: c_int, tag: c_int,
+    from: *mut u8, count: c_int, kind: Handle, target: c_int, tag: c_int,
     to: *mut u8, room: c_int, to_kind: Handle, source: c_int, wanted_tag: c_int,
     _: Handle, status: *mut c_int,
 ) -> c_int {
@@ -212,13 +189,12 @@ unsafe extern "C" fn exchange(
         // SAFETY: as above.
         return unsafe { receive(0, 0, 0, source, 0, 0, status) };
     }
-    let bytes = count as usize * abi().extent(kind);
-    if ![tag, ANY_TAG].contains(&wanted_tag) || bytes > room as usize * abi().extent(to_kind) {
+    if ![tag, ANY_TAG].contains(&wanted_tag) {
         stop(format_args!("called MPI_Sendrecv with a message that does not fit its own receive"));
     }
     // SAFETY: as above.
     unsafe {
-        from.copy_to(to, bytes);
+        let bytes = Buffer::new(from, count, kind).send_to(&Buffer::new(to, room, to_kind));
         abi().describe(status, 0, 0, tag, bytes);
     }
     SUCCESS

@@ -7,6 +7,8 @@
 mod abi;
 mod functions;
 mod halos;
+mod layout;
+mod types;
 
 use super::first_calls;
 use crate::base::image::{Definition, Object};
@@ -34,6 +36,7 @@ pub fn bind(file: &Object) {
             Some(
                 functions::named(function)
                     .or(halos::named(function))
+                    .or(types::named(function))
                     .unwrap_or_else(|| first_calls::stub(name, refuse)),
             )
         };

@@ -1,1 +1,0 @@
-../../../harness/new_gcc.sh
