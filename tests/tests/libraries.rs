@@ -44,6 +44,13 @@ fn so_does_one_from_an_older_linker() {
 }
 
 #[test]
+fn a_linked_library_needs_no_relro() {
+    for sealing in ["-Wl,-z,norelro", "-Wl,-z,norelro,-z,now"] {
+        compare("linked.c", &[sealing], &["-ltally", "-lbase", "-Wl,-rpath,$ORIGIN"]);
+    }
+}
+
+#[test]
 fn loading_a_changed_library_again_stops_the_job() {
     let sandbox = Sandbox::new();
     sandbox.compile("tests/programs/libraries/base.c", &["-shared", "-fPIC"]);

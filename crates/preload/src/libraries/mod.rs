@@ -122,6 +122,7 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
         let written = Vec::from_iter(pages.filter(|(_, bytes)| *bytes != [0; PAGE_SIZE]));
         // SAFETY: the holes are parts of the file, and the rest is the caller's promise.
         unsafe {
+            object.move_loaders_data_from(&globals.pages);
             runtime::keep_private(globals.private_parts);
             stack::share_keeping(globals.pages, kept);
             written.into_iter().for_each(|(page, bytes)| page.write_volatile(bytes));

@@ -45,10 +45,10 @@ impl Object {
     /// # Safety
     /// The loader's table for the file must allow stores.
     unsafe fn set_entry(&self, tag: u32, value: usize) {
-        let index = self.entries().iter().position(|[found, _]| *found == tag.into());
-        if let Some(((_, table), index)) = self.segments(libc::PT_DYNAMIC).next().zip(index) {
+        if let Some(index) = self.entries().iter().position(|[found, _]| *found == tag.into()) {
+            let place = self.entries().as_ptr().expose_provenance() + (2 * index + 1) * WORD;
             // SAFETY: the caller's promise.
-            unsafe { (table.start as *mut usize).add(2 * index + 1).write_volatile(value) };
+            unsafe { (place as *mut usize).write_volatile(value) };
         }
     }
 

@@ -1,6 +1,7 @@
 //! The executable and its libraries, as the loader has laid them out.
 
 mod constructors;
+mod dynamic;
 mod globals;
 mod namesakes;
 mod static_tls;
@@ -363,12 +364,6 @@ impl Object {
     fn text(&self, offset: usize) -> &'static CStr {
         // SAFETY: the offset is one into the table of strings.
         unsafe { CStr::from_ptr((self.address(DT_STRTAB).unwrap_or(0) + offset) as _) }
-    }
-
-    fn entries(&self) -> &'static [[u64; 2]] {
-        let Some((_, range)) = self.segments(libc::PT_DYNAMIC).next() else { return &[] };
-        // SAFETY: the segment is loaded, and holds tags and their values.
-        unsafe { std::slice::from_raw_parts(range.start as *const [u64; 2], range.len() / (2 * WORD)) }
     }
 
     fn entry(&self, tag: u32) -> Option<usize> {
