@@ -68,6 +68,10 @@ pub struct Run {
     pub rewrites: Vec<super::Rewrite>,
     /// The initiator wants all that the workers have written, for the next commit. After SIGTERM it may not have shown the last.
     pub is_output_wanted: bool,
+    /// It has asked for that since it last let the workers go, so no bound on what is held may be in its way.
+    is_flushing: bool,
+    /// The job has begun again, and can show nothing until a commit has compared its output with what it showed before.
+    pub(super) must_hold_all: bool,
     /// The name of the file that takes the job's output, if one is known to.
     pub output_file: Option<std::ffi::OsString>,
     /// At the initiator: the [`Note::Gather`]s that it has yet to answer.
@@ -87,9 +91,13 @@ pub struct Run {
     /// The latest for which that is in the log, and the latest for which an [`Order::Bar`] has put it there.
     barred_in: Option<CheckpointId>,
     pub(super) barred_by_order: Option<CheckpointId>,
-    /// At the initiator: `main` has begun to wait for standard input, and a [`Note::Crowded`] has come.
+    /// At the initiator: `main` has begun to wait for standard input.
     pub awaits_input: bool,
-    pub(super) is_crowded: bool,
+    /// At the initiator: the members whose [`Note::Crowded`] has yet to be answered.
+    pub(super) crowded: BTreeSet<Peer>,
+    pub(super) interruptions: super::interruption::Interruptions,
+    /// When it first [was adjourning](Self::is_adjourning).
+    pub(super) adjourning_since: Option<Duration>,
     /// At the initiator: output that no checkpoint has is waiting for its reader.
     pub(super) is_flowing: bool,
     /// How many holders have answered this member's last [`Note::Undo`].
@@ -137,10 +145,21 @@ impl Run {
         !self.terminations.is_empty()
     }
 
-    /// Whether the program must wait for the reader of its output, though no checkpoint does.
+    /// Whether the program must wait for the reader of its output, though no checkpoint does, or for a checkpoint to take that.
     pub fn is_output_backed_up(&self) -> bool {
         const MAX_BACKLOG: usize = 1 << 20;
-        self.is_flowing && self.output.len() > MAX_BACKLOG
+        self.is_flowing && self.output.len() > MAX_BACKLOG || self.is_output_full() && !self.is_flushing
+    }
+
+    /// Whether so much output is held that the program waits for a checkpoint. Every member is sent that.
+    pub(super) fn is_output_full(&self) -> bool {
+        const MOST_HELD: usize = 256 << 20;
+        self.output.len() > MOST_HELD && !self.must_hold_all
+    }
+
+    /// At the initiator: whether the job is to stop, or a machine to leave.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.is_adjourning() || !self.calls.leavers.is_empty()
     }
 }
 
@@ -235,6 +254,9 @@ impl State {
     pub fn follow(&mut self, now: Duration) -> bool {
         let new = self.agreement.shared_current().filter(|current| Some(current.number) != self.number());
         let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
+        if self.run.is_adjourning() {
+            self.run.adjourning_since.get_or_insert(now);
+        }
         if self.may_go() {
             self.agreement.give_up(Ending { status: 0, reason: Some(HAS_LEFT.into()) });
         }
@@ -288,6 +310,11 @@ impl State {
     /// Whether the job could go on from its checkpoint if this incarnation failed now, as far as this member can tell.
     pub fn can_go_back(&self, now: Duration) -> bool {
         !self.is_barred() && self.agreement.is_with_majority(now)
+    }
+
+    /// Whether it has all of that share in its memory.
+    pub fn has_share(&self, id: ShareId) -> bool {
+        self.shares.get(id).is_some()
     }
 
     /// Notes that this warden's head has gone. A checkpoint that has only been proposed here may have been committed.
@@ -417,7 +444,12 @@ impl State {
                 self.run.is_known_to_all |= !matches!(order, Order::Inspect);
                 match order {
                     Order::Pause | Order::Finish => self.run.is_output_wanted = true,
-                    Order::Commit => self.run.is_output_wanted = false,
+                    Order::Commit => (self.run.is_output_wanted, self.run.must_hold_all) = (false, false),
+                    _ => {}
+                }
+                match order {
+                    Order::Pause | Order::Finish | Order::Flush => self.run.is_flushing = true,
+                    Order::Go => self.run.is_flushing = false,
                     _ => {}
                 }
                 self.run.orders.push_back(order)
@@ -469,7 +501,9 @@ impl State {
                 self.run.calls.leavers.extend(incarnation.place_of(member).map(|_| member))
             }
             Note::Starved => self.run.has_complaint = true,
-            Note::Crowded => self.run.is_crowded = true,
+            Note::Crowded => _ = self.run.crowded.insert(from),
+            Note::Cancel(id, why) => self.run.interruptions.cancel(id, why),
+            Note::Hasten(id, left) => self.run.interruptions.hastened = Some((id, left)),
             Note::Unwritable => _ = self.run.unwritable.insert(from),
             Note::OutputFile(name) => self.run.output_file = Some(name),
             Note::Gather(how) => {
@@ -482,7 +516,9 @@ impl State {
             Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => {
-                self.shares.take(piece);
+                if !self.run.interruptions.is_cancelled(piece.checkpoint()) {
+                    self.shares.take(piece);
+                }
                 self.post(from, Note::Taken);
             }
             Note::Taken => self.run.pieces_on_their_way -= 1,

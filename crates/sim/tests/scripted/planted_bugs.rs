@@ -32,6 +32,7 @@ use crate::monitors::*;
 use crate::neighbours::*;
 use crate::overtaking::*;
 use crate::overwrites::*;
+use crate::pressure::*;
 use crate::promises::*;
 use crate::races::*;
 use crate::racks::*;
@@ -53,6 +54,8 @@ catches! {
     unsaved_at_a_breach: BreachMissesUnsavedReleases by a_breach_waits_for_a_release_that_has_yet_to_reach_its_home saying "wrong byte",
     unnamed_store: NeighboursStoresUnnamed by it_sees_what_a_neighbour_has_published saying "missed a store",
     unnamed_write: NodesWritesUnnamed by and_what_another_node_has saying "missed a store",
+    later_write: LaterWriteNotHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "wrong byte",
+    never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
@@ -233,6 +236,16 @@ catches! {
     harmless_straggler: StragglerBlamedThoughNobodyWaits by but_not_while_nobody_waits_for_them saying "the wrong machines",
     unbarred_flow: OutputFlowsUnbarred by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back saying "is undone",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
+    dropped_draft: DraftDroppedWithCheckpoint by or_its_checkpoint_if_the_job_has_named_no_mode saying "wrong byte",
+    needless_spills: SpillsForCheckpoints by nothing_is_spilled_to_leave_room_for_checkpoints saying "sooner than under",
+    unheld_touches: FirstTouchesNotHeld by a_first_touch_waits_while_the_warden_makes_room saying "fills a crowded",
+    unheard_crowding: CrowdingAwaitsAttempt by or_its_checkpoint_if_the_job_has_named_no_mode saying "was crowded",
+    unmissed_parcels: CancelledParcelsUnmissed by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
+    unread_draft: UnreadDraftForgotten by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
+    last_copy_shed: LastCopyShed by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "is shed",
+    shed_base: ShedCopyTakenForBase by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "has shed its base",
+    copies_before_the_job: CopiesKeptSoonerThanGoOn by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "without need",
+    no_deadline: LastCheckpointHasNoDeadline by a_job_whose_checkpoint_cannot_be_sent_stops_in_time_at_the_one_before saying "SIGKILL comes first",
     impatience: BarredJobIsImpatient by a_job_that_has_named_no_mode_outwaits_an_outage_and_a_silence_that_it_could_not_go_back_from saying "has not waited",
     uninformed_impatience: BarPassesOnlyAlongTheTree by so_it_does_if_it_is_barred_while_a_member_with_others_below_it_is_silent saying "has not waited",
     fatal_smallness: SmallMachineEndsJob by a_small_machine_that_runs_out_of_memory_leaves saying "by a small machine",
