@@ -62,7 +62,7 @@ impl Object {
             among_pages(libc::PT_DYNAMIC).inspect(|(_, place)| self.move_entries(place));
             if let Some((header, place)) = among_pages(libc::PT_TLS).filter(|(header, _)| header.p_filesz > 0)
             {
-                self.move_first_values(place, header.p_filesz as usize);
+                self.move_first_values(&place, header.p_filesz as usize);
             }
         });
     }
