@@ -215,7 +215,9 @@ fn await_request(
 }
 
 extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {
-    if info.si_code == libc::SI_KERNEL && crate::atomics::serve(context) {
+    if info.si_code == libc::SI_KERNEL
+        && (crate::atomics::serve(context) || crate::libraries::newer_python::serve(context))
+    {
         return;
     }
     // SAFETY: the kernel passes an address with every fault.
