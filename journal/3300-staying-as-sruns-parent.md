@@ -21,7 +21,8 @@ That second way was nearly there. The runtime already stops a job that seeks in 
 
 - **Reports** are marked lines of a task's standard error. A file in the home directory would meet NFS's caching of missing names, and a socket would meet a login machine's firewall.
 - **The status** is the worst that the tasks report. A majority was the first idea, and is wrong: only the first task knows that its output could not be written.
-- **Signals** first all went by `scancel`. That kills a child of the program with SIGUSR1. Once in 29 runs at a load of 90 the program also got it twice, probably since Slurm reached two machines over 2 s apart; that was not traced. SIGUSR1 and SIGUSR2 now go to the local task alone. A signal that asks for an end cannot, since one machine's means that it is shutting down.
+- **Signals** first all went by `scancel`, which also kills a child of the program with SIGUSR1. The table of scripts then found the program's handler running twice, now and then. The first guess was that Slurm had reached two machines over 2 s apart, and 125 runs under load did not repeat it.
+  A native program showed the cause: Slurm 22.05's `scancel` sends twice whenever another job is pending, 64 times of 64, and the test had two jobs. So signals go to the local task, which marks them as the whole job's. Without one, `srun` passes on those that it can.
 
 ## What is left
 

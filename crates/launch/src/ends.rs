@@ -1,8 +1,8 @@
 //! Where a command's standard streams lead, which a job that restarts must know on every machine.
 
-use super::allocation::task;
 use super::pipeline::{PipedFile, written_file};
 use super::shape::Shape;
+use super::step_reports::{COMMAND, Streams};
 use lockclock_node::claim;
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,7 @@ pub struct Ends {
 pub fn are_files() -> [bool; 2] {
     let own =
         || [0, 1].map(|number| fs::metadata(format!("/proc/self/fd/{number}")).is_ok_and(|it| it.is_file()));
-    task::commands_files().unwrap_or_else(own)
+    COMMAND.get().map_or_else(own, |it| it.are_files)
 }
 
 /// Whether this process's do.
@@ -71,7 +71,10 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
-        let (step, are_commands) = (super::slurm::Step::current(), task::has_commands_streams());
+        let (step, are_commands) = (
+            super::slurm::Step::current(),
+            COMMAND.get().is_some_and(|it| matches!(it.streams, Streams::Commands(_))),
+        );
         // `srun --unbuffered` gives each task a terminal, which is nobody's controlling one, wherever the output leads.
         let is_direct = step.is_none() || are_commands;
         let is_terminal =

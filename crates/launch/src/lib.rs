@@ -38,6 +38,7 @@ pub mod startup;
 pub mod status;
 pub mod stdin;
 pub mod steering;
+mod step_reports;
 pub mod stopwatch;
 pub mod supervisor;
 pub mod surroundings;

@@ -7,8 +7,8 @@
 //! - This process serves one machine, and the rest of the job has had no such signal. That machine is shutting down.
 //! - It is a second Ctrl-C, or SIGQUIT.
 
-use super::allocation::task;
 use super::event::Interrupted;
+use super::step_reports::{self, Report};
 use crate::terminal::say;
 use crate::threads;
 use lockclock_sys::descriptor::{is_output_full, widen_output};
@@ -125,7 +125,7 @@ pub fn start(adjourns: bool) {
     let is_taken = |&signal: &i32| signal != SIGTERM || !adjourns;
     let taken = Vec::from_iter(user_signal::PASSED.into_iter().chain([SIGQUIT]).filter(is_taken));
     user_signal::block_only(&taken);
-    task::note_attending();
+    step_reports::note_attending(adjourns);
     threads::spawn(move || {
         loop {
             take(UserSignal::wait(&taken));
@@ -219,7 +219,7 @@ pub fn note_for_job(signal: i32) {
 
 /// To be told of the first SIGTERM that asks for a last checkpoint. No absent program can give one, and the one before is on the disks.
 pub fn note_adjourning() {
-    task::note_signal(SIGTERM);
+    step_reports::report(&Report::Signalled(SIGTERM));
     // Without a free thread it waits as long as the job does.
     let _ = threads::spawn_within(Duration::ZERO, || {
         loop {
@@ -278,7 +278,8 @@ pub fn let_overtake() {
 
 fn take(signal: UserSignal) {
     let (number, actions) = (signal.number, state().actions.clone());
-    task::note_signal(number);
+    step_reports::report(&Report::Signalled(number));
+    let signal = if step_reports::is_command(signal.sender()) { signal.for_job() } else { signal };
     if number == SIGQUIT {
         return interrupt(number);
     } else if !signal.asks_for_end() {
@@ -287,7 +288,7 @@ fn take(signal: UserSignal) {
     let earlier = state().received.insert(number, (signal, Instant::now()));
     match earlier.map(|(earlier, came)| (earlier, came.elapsed())) {
         // `timeout` signals its child and then their group. Natively the second would find the first still pending.
-        Some((earlier, since)) if earlier == signal && since < DELAY => {}
+        Some((earlier, since)) if earlier.is_like(signal) && since < DELAY => {}
         Some((_, since)) if number == SIGINT && since < ANSWERING => interrupt(number),
         _ => {
             change(|state| state.undecided += 1);

@@ -7,6 +7,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
+use std::sync::OnceLock;
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -39,7 +40,15 @@ pub struct Layout {
     pub racks: HashMap<String, String>,
 }
 
+/// What Slurm has told the command that has started this task.
+static ADOPTED: OnceLock<Layout> = OnceLock::new();
+
 impl Layout {
+    /// Makes it this step's, so that Slurm is not asked again.
+    pub fn adopt(self) {
+        ADOPTED.get_or_init(|| self);
+    }
+
     /// That of the machines in this list.
     pub fn ask(list: &str) -> Self {
         let records = scontrol(&["--oneliner", "show", "node", list]).unwrap_or_default();
@@ -187,7 +196,7 @@ impl Step {
 
     /// Where they are.
     pub fn layout(&self) -> Layout {
-        crate::allocation::task::layout().cloned().unwrap_or_else(|| Layout::ask(&self.node_list))
+        ADOPTED.get().cloned().unwrap_or_else(|| Layout::ask(&self.node_list))
     }
 
     /// Why the loss of one machine would make Slurm end the whole step, if it would.

@@ -29,6 +29,8 @@ pub struct UserSignal {
     user: u32,
     /// Whether it is a Ctrl-C, which a terminal sends to a whole group of processes.
     is_typed: bool,
+    /// Whether it is the whole job's, though only one machine has had it.
+    is_for_job: bool,
     /// Tells it from all others that a command has had. It is 0 for one that went straight to a worker.
     pub id: u64,
 }
@@ -150,7 +152,14 @@ impl UserSignal {
         while unsafe { libc::sigwaitinfo(&set_of(signals), &mut info) } < 0 {}
         let &mut Header { number, sender, user, code, .. } = Header::of(&mut info);
         let id = RandomState::new().hash_one(since_boot());
-        Self { number, sender, user, is_typed: number == libc::SIGINT && code == libc::SI_KERNEL, id }
+        Self {
+            number,
+            sender,
+            user,
+            is_typed: number == libc::SIGINT && code == libc::SI_KERNEL,
+            is_for_job: false,
+            id,
+        }
     }
 
     /// One that a process of this user's has sent.
@@ -160,6 +169,7 @@ impl UserSignal {
             sender: sender as c_int,
             user: rustix::process::getuid().as_raw(),
             is_typed: false,
+            is_for_job: false,
             id: 0,
         }
     }
@@ -170,9 +180,25 @@ impl UserSignal {
         Self { is_typed: false, ..self }
     }
 
+    /// Whether the other is the same signal from the same sender.
+    pub fn is_like(self, other: Self) -> bool {
+        self == Self { id: self.id, ..other }
+    }
+
     /// The process that has sent it, or 0 for the kernel.
     pub fn sender(self) -> u32 {
         self.sender as u32
+    }
+
+    /// The same, from a sender that speaks for the whole job.
+    #[must_use]
+    pub fn for_job(self) -> Self {
+        Self { is_for_job: true, ..self }
+    }
+
+    /// Whether it is the program's, whatever other machines have had. Otherwise this machine may be shutting down.
+    pub fn is_decisive(self) -> bool {
+        self.is_for_job || !self.asks_for_end()
     }
 
     /// Whether it is one of [`ENDING`].

@@ -57,10 +57,10 @@ fn kept() -> MutexGuard<'static, VecDeque<Kept>> {
 
 /// Takes a signal that has reached a warden with no head. One that asks for an end is the program's only if other machines have had it too.
 pub fn announce(signal: UserSignal) {
-    if !signal.asks_for_end() {
+    if signal.is_decisive() {
         add(signal);
     }
-    pass_word(Word::Own(Claim { signal, is_decisive: !signal.asks_for_end() }));
+    pass_word(Word::Own(Claim { signal, is_decisive: signal.is_decisive() }));
 }
 
 /// Takes another machine's word that it has had one.

@@ -1,10 +1,11 @@
 //! The command in a Slurm allocation. It starts one step, and stands for the job until that has ended.
 
-use super::handover::{Handover, Report, SOCKET_KIND, Sieve, VARIABLE};
+use super::handover::{Handover, SOCKET_KIND, VARIABLE};
 use crate::ends::{self, InputFile};
 use crate::slurm::{self, Layout};
 use crate::status::socket;
 use crate::stdin::{self, Appetite};
+use crate::step_reports::{Report, Sieve};
 use crate::terminal::say;
 use crate::threads;
 use anyhow::Context;
@@ -14,7 +15,7 @@ use lockclock_sys::user_signal::{self, DELAY, PASSED, UserSignal, is_ignored};
 use rustix::process::{
     Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal, set_parent_process_death_signal,
 };
-use signal_hook::consts::{SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::low_level::emulate_default_handler;
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Read, Write};
@@ -25,8 +26,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{env, sync::mpsc};
 
-/// One task on each machine, with all of its cores and this environment, in a step that outlives any of them.
-const STEP_OPTIONS: [&str; 9] = [
+/// One task on each machine, with all of its cores and this environment, in a step that outlives any of them. `srun` passes SIGINT on.
+const STEP_OPTIONS: [&str; 10] = [
+    "--disable-status",
     "--ntasks-per-node=1",
     "--whole",
     "--overlap",
@@ -46,6 +48,7 @@ const SPREAD: Duration = Duration::from_secs(2);
 #[derive(Default)]
 struct Heard {
     step: Option<String>,
+    adjourns: bool,
     /// The first task's process, if that runs on this machine.
     local_task: Option<OwnedFd>,
     /// When each signal last reached the step.
@@ -154,7 +157,10 @@ fn follow(mut errors: ChildStderr, input: ChildStdin, mut sieve: Sieve, shared: 
         let mut rest = Vec::new();
         for report in sieve.sift(&buffer[..count], &mut rest) {
             match report {
-                Report::Begun(step) => shared.lock().step = Some(step),
+                Report::Begun { step, adjourns } => {
+                    let mut heard = shared.lock();
+                    (heard.step, heard.adjourns) = (Some(step), adjourns);
+                }
                 Report::WantsInput(wants) => input.take().filter(|_| wants).into_iter().for_each(pass_input),
                 Report::InputAt(offset) => rustix::fs::seek(io::stdin(), rustix::fs::SeekFrom::Start(offset))
                     .map_or_else(
@@ -198,11 +204,12 @@ fn attend(signals: Vec<i32>, srun: Pid, shared: Arc<Shared>) {
     let (sender, taken) = mpsc::channel();
     threads::spawn(move || while sender.send((UserSignal::wait(&signals), Instant::now())).is_ok() {});
     threads::spawn(move || {
-        let mut last = None;
+        let mut last: Option<(UserSignal, Instant)> = None;
         for (signal, came) in taken {
             // `timeout` signals its child and then their group.
-            let is_repeat =
-                last.replace((signal, came)).is_some_and(|(it, then)| it == signal && came < then + DELAY);
+            let is_repeat = last
+                .replace((signal, came))
+                .is_some_and(|(it, then)| it.is_like(signal) && came < then + DELAY);
             let is_idle = [SIGHUP, SIGQUIT].contains(&signal.number) && is_ignored(signal.number);
             if !is_repeat && !is_idle {
                 pass_on(signal, came, srun, &shared);
@@ -211,7 +218,8 @@ fn attend(signals: Vec<i32>, srun: Pid, shared: Arc<Shared>) {
     });
 }
 
-/// `srun` would answer most signals by killing its tasks, so Slurm is asked to send this one.
+/// A task on this machine passes it to the program alone. Otherwise it goes to every process of the step: through `srun`, or by
+/// `scancel` if that would answer it by killing its tasks.
 fn pass_on(signal: UserSignal, came: Instant, srun: Pid, shared: &Shared) {
     // At a time limit Slurm signals the step too, but not for `--signal=B:`.
     let patience = if slurm::is_step_daemon(signal.sender()) { SPREAD } else { Duration::ZERO };
@@ -222,14 +230,17 @@ fn pass_on(signal: UserSignal, came: Instant, srun: Pid, shared: &Shared) {
     if !patience.is_zero() && !waited.timed_out() {
         return;
     }
-    // One task can pass on a signal that asks for no end, which then spares the program's children.
-    let task = heard
-        .local_task
-        .as_ref()
-        .filter(|_| heard.step.is_some() && [SIGUSR1, SIGUSR2].contains(&signal.number));
-    if task
-        .zip(Signal::from_named_raw(signal.number))
-        .is_some_and(|(task, it)| pidfd_send_signal(task, it).is_ok())
+    let is_for_one =
+        heard.step.is_some() && signal.number != SIGQUIT && !(heard.adjourns && signal.number == SIGTERM);
+    let (task, named) = (
+        heard.local_task.as_ref().filter(|_| is_for_one),
+        Signal::from_named_raw(signal.number).expect("it is a named one"),
+    );
+    // Some releases of `scancel` send a signal twice while any job is pending, so that comes last.
+    if task.is_some_and(|it| pidfd_send_signal(it, named).is_ok())
+        || heard.step.is_some()
+            && [SIGINT, SIGUSR1, SIGUSR2].contains(&signal.number)
+            && kill_process(srun, named).is_ok()
     {
         return;
     }

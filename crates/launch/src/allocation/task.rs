@@ -1,43 +1,19 @@
 //! A task's side of the command that has started its step. In a step of the user's own there is none, and nothing here acts.
 
-use super::handover::{Handover, Report, VARIABLE};
+use super::handover::{Handover, VARIABLE};
 use crate::ends::InputFile;
 use crate::report::Outcome;
-use crate::slurm::{Layout, Step};
+use crate::slurm::Step;
 use crate::status::picture::State;
 use crate::status::socket;
+use crate::step_reports::{COMMAND, Command, Report, Streams, report};
 use anyhow::Context;
-use lockclock_sys::descriptor::receive_file;
+use lockclock_sys::descriptor::{peers_process, receive_file};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 use std::collections::BTreeSet;
 use std::env;
-use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsFd;
-use std::sync::OnceLock;
-use tracing::debug;
-
-/// Like the standard streams, it belongs to the whole process.
-static COMMAND: OnceLock<Command> = OnceLock::new();
-
-struct Command {
-    handover: Handover,
-    streams: Streams,
-    /// The standard error that Slurm has given to this task.
-    reports: File,
-    /// The step's `JOB.STEP`, in its first task.
-    step: Option<String>,
-}
-
-/// Whose standard streams a task has.
-#[derive(Clone, Copy, PartialEq)]
-enum Streams {
-    /// All the command's, but for a terminal's input.
-    Commands,
-    /// Slurm's, but for the input, which is the command's file opened anew.
-    SameInput,
-    Slurms,
-}
 
 /// Takes what the command has handed over. The process must have no other thread yet.
 pub(super) fn begin(step: &Step) -> anyhow::Result<()> {
@@ -54,7 +30,15 @@ pub(super) fn begin(step: &Step) -> anyhow::Result<()> {
     let is_first = step.machine == 0;
     let streams = if is_first { take_streams(&handover)? } else { Streams::Slurms };
     let wants_input = streams == Streams::Slurms || handover.is_typed;
-    COMMAND.get_or_init(|| Command { handover, streams, reports, step: is_first.then(|| step.id.clone()) });
+    let Handover { mark, are_files, layout, .. } = handover;
+    layout.adopt();
+    COMMAND.get_or_init(|| Command {
+        mark,
+        reports,
+        streams,
+        are_files,
+        step: is_first.then(|| step.id.clone()),
+    });
     if is_first {
         report(&Report::WantsInput(wants_input));
     }
@@ -70,46 +54,13 @@ fn take_streams(handover: &Handover) -> anyhow::Result<Streams> {
         }
         dup2_stdout(output)?;
         dup2_stderr(errors)?;
-        return Ok(Streams::Commands);
+        return Ok(Streams::Commands(peers_process(&command).map(|it| it.as_raw_pid() as u32)));
     }
     let open = |input: &InputFile| input.open().zip(Some(input.start));
     let Some((mut file, start)) = handover.input.as_ref().and_then(open) else { return Ok(Streams::Slurms) };
     file.seek(SeekFrom::Start(start))?;
     dup2_stdin(file)?;
     Ok(Streams::SameInput)
-}
-
-fn report(report: &Report) {
-    if let Some(Command { handover, reports, .. }) = COMMAND.get()
-        && let Err(error) = (&*reports).write_all(report.line(&handover.mark).as_bytes())
-    {
-        debug!(?report, "the command will go by srun's status: {error}");
-    }
-}
-
-/// Whether this task's standard output is the command's own, and does not pass through Slurm.
-pub fn has_commands_streams() -> bool {
-    COMMAND.get().is_some_and(|it| it.streams == Streams::Commands)
-}
-
-/// Whether the command's standard input and output are files, where this task may have pipes instead.
-pub fn commands_files() -> Option<[bool; 2]> {
-    COMMAND.get().map(|it| it.handover.are_files)
-}
-
-/// What Slurm has told the command.
-pub fn layout() -> Option<&'static Layout> {
-    COMMAND.get().map(|it| &it.handover.layout)
-}
-
-/// Says that signals no longer kill this process.
-pub fn note_attending() {
-    COMMAND.get().and_then(|it| it.step.clone()).into_iter().for_each(|step| report(&Report::Begun(step)));
-}
-
-/// Says that one has come.
-pub fn note_signal(number: i32) {
-    report(&Report::Signalled(number));
 }
 
 /// Tells the command how the job has ended, if this machine has stayed until then. The input must have been left where it belongs.

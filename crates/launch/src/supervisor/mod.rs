@@ -363,7 +363,7 @@ impl<'a> Supervisor<'a> {
         let mut workers = self.survey.own().flat_map(|(_, known)| known.workers.iter().copied());
         let is_needed = workers.any(|worker| self.is_fatal(worker));
         drop(workers);
-        let is_decisive = !self.setting.is_apart() || !signal.asks_for_end() || is_needed;
+        let is_decisive = !self.setting.is_apart() || signal.is_decisive() || is_needed;
         if self.setting.is_apart() {
             let first = Slot(self.setting.own_slots().start);
             self.nodes.order(first, &Order::Announce(Claim { signal, is_decisive }));

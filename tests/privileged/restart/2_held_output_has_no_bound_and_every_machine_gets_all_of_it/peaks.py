@@ -3,6 +3,7 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 job = subprocess.Popen(sys.argv[1:], stdout=subprocess.PIPE)
 count = subprocess.Popen(["wc", "-c"], stdin=job.stdout, stdout=subprocess.PIPE)
@@ -12,7 +13,7 @@ while job.poll() is None:
     sizes = []
     for name in filter(str.isdigit, os.listdir("/proc")):  # The process namespace has only this case.
         try:
-            sizes += [int(line.split()[1]) >> 10 for line in open(f"/proc/{name}/status") if line.startswith("RssAnon")]
+            sizes += [int(line.split()[1]) >> 10 for line in Path("/proc", name, "status").read_text().splitlines() if line.startswith("RssAnon")]
         except OSError:
             pass
     largest, total = max([largest] + sizes), max(total, sum(sizes))
