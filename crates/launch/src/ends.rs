@@ -2,7 +2,7 @@
 
 use super::pipeline::{PipedFile, written_file};
 use super::shape::Shape;
-use super::step_reports::{COMMAND, Streams};
+use super::step_reports::{COMMAND, Streams, has_commands_streams};
 use lockclock_node::claim;
 use lockclock_node::seal::fingerprint;
 use serde::{Deserialize, Serialize};
@@ -71,10 +71,7 @@ impl Ends {
             .flat_map(fs::read_link)
             .map(Into::into)
             .collect();
-        let (step, are_commands) = (
-            super::slurm::Step::current(),
-            COMMAND.get().is_some_and(|it| matches!(it.streams, Streams::Commands(_))),
-        );
+        let (step, are_commands) = (super::slurm::Step::current(), has_commands_streams());
         // `srun --unbuffered` gives each task a terminal, which is nobody's controlling one, wherever the output leads.
         let is_direct = step.is_none() || are_commands;
         let is_terminal =
@@ -83,7 +80,10 @@ impl Ends {
             kind.is_ok_and(|it| it.is_fifo() || it.is_socket()) || io::stdout().is_terminal() && !is_terminal;
         let is_slurms = is_piped && !is_direct;
         let step = step.filter(|it| it.machine == 0 && is_piped);
-        let printer = step.and_then(|it| it.local_printer());
+        let printer = step.and_then(|step| match COMMAND.get().map(|it| it.streams) {
+            Some(Streams::Commands(command)) => command,
+            _ => step.local_printer(),
+        });
         let (output_file, appends) =
             written_file(printer.map_or("self".into(), |pid| pid.to_string()), 1).unzip();
         let is_indirect = is_piped && output_file.is_none();

@@ -3,6 +3,7 @@
 //! What the program does not read belongs to whoever reads next, such as a shell's loop. So a file is read without moving
 //! its offset, and the first piece of a pipe or socket is only looked at, until the program has taken all of that.
 
+use crate::step_reports::{self, Report};
 use crate::threads;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, fcntl_getfl, fstat, seek, tell};
@@ -79,6 +80,8 @@ pub fn drain() {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Appetite {
     Sparing,
+    /// The same, but all that a pipe holds is passed on, and so is its end. The job may outlive this process.
+    Peering,
     Eager,
 }
 
@@ -174,7 +177,7 @@ fn read_piece(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
             let count = patiently(|| rustix::io::pread(io::stdin(), &mut *buffer, first + given))?;
             (count, Place::File { start, first, given: given + count as u64 })
         }
-        Place::Untouched if appetite == Appetite::Sparing && has_producer() => {
+        Place::Untouched if appetite != Appetite::Eager && has_producer() => {
             let count = if kind.is_fifo() {
                 peek_at_pipe(buffer)?
             } else {
@@ -182,15 +185,26 @@ fn read_piece(buffer: &mut [u8], appetite: Appetite) -> io::Result<usize> {
             };
             (count, Place::Peeked(count as u64))
         }
+        Place::Peeked(given)
+            if appetite == Appetite::Peering
+                && kind.is_fifo()
+                && let Some(count) = peek_beyond(given, buffer)? =>
+        {
+            (count, Place::Peeked(given + count as u64))
+        }
         Place::Peeked(given) => {
             let mut progress =
                 USED_MORE.wait_while(progress(), |it| it.used < given).expect("a panic aborts");
             progress.place = Place::Taken;
+            step_reports::report(&Report::InputTaken);
             discard(given)?;
             drop(progress);
             return read_piece(buffer, appetite);
         }
         Place::Untouched | Place::Taken => {
+            if matches!(place, Place::Untouched) && step_reports::has_commands_streams() {
+                step_reports::report(&Report::InputTaken);
+            }
             let (stdin, terminal) = (io::stdin(), own_terminal());
             let source = terminal.as_ref().map_or(stdin.as_fd(), AsFd::as_fd);
             (patiently(|| rustix::io::read(source, &mut *buffer))?, Place::Taken)
@@ -208,6 +222,51 @@ fn own_terminal() -> Option<OwnedFd> {
     let is_own = unsafe { libc::tcgetsid(libc::STDIN_FILENO) == libc::getsid(0) };
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     is_own.then(|| rustix::fs::open("/dev/tty", flags, Mode::empty()).ok()).flatten()
+}
+
+/// Looks at what follows the `given` bytes in the pipe, or finds its end. Gives nothing once the program has taken those.
+fn peek_beyond(given: u64, buffer: &mut [u8]) -> io::Result<Option<usize>> {
+    const LOOK_GAP: Duration = Duration::from_millis(10);
+    loop {
+        let stdin = io::stdin();
+        let mut ends = [PollFd::new(&stdin, PollFlags::empty())];
+        let has_ended = poll(&mut ends, Some(&Default::default())) == Ok(1);
+        let held = rustix::io::ioctl_fionread(&stdin)?;
+        if held > given {
+            // A pipe that has been widened may hold more than one look shows.
+            let mut all = vec![0; held.min(given + buffer.len() as u64) as usize];
+            let count = peek_at_pipe(&mut all)?;
+            if let Some(new @ [_, ..]) = all.get(given as usize..count) {
+                buffer[..new.len()].copy_from_slice(new);
+                return Ok(Some(new.len()));
+            }
+        } else if has_ended {
+            return Ok(Some(0));
+        }
+        let is_unused = |it: &mut Progress| it.used < given;
+        if !USED_MORE
+            .wait_timeout_while(progress(), LOOK_GAP, is_unused)
+            .expect("a panic aborts")
+            .1
+            .timed_out()
+        {
+            return Ok(None);
+        }
+    }
+}
+
+/// For a command whose task has left the job while it looked at the input: leaves that where the program has left off.
+pub(crate) fn move_on(used: u64) -> io::Result<()> {
+    match has_producer() {
+        true => Ok(discard(used)?),
+        false if tell(io::stdin()).is_ok() => Ok(seek(io::stdin(), SeekFrom::Start(used)).map(drop)?),
+        false => Ok(()),
+    }
+}
+
+/// Notes how far the program has come in the input of another machine's task.
+pub fn note_used_elsewhere(bytes: u64) {
+    step_reports::report(&Report::InputAt(bytes));
 }
 
 fn peek_at_pipe(buffer: &mut [u8]) -> io::Result<usize> {

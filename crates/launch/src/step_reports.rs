@@ -51,6 +51,21 @@ pub(crate) fn note_attending(adjourns: bool) {
         .for_each(|step| report(&Report::Begun { step, adjourns }));
 }
 
+/// Whether this task writes to the command's own streams, as the command does for the others.
+pub(crate) fn has_commands_streams() -> bool {
+    COMMAND.get().is_some_and(|it| matches!(it.streams, Streams::Commands(_)))
+}
+
+/// Cuts bytes at the ends of lines, into pieces that a pipe keeps whole beside another writer's.
+pub(crate) fn atomic_pieces(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let last_line = bytes.get(..libc::PIPE_BUF).and_then(|it| memchr::memrchr(b'\n', it));
+        let length = last_line.or_else(|| memchr::memchr(b'\n', bytes)).map_or(bytes.len(), |it| it + 1);
+        let piece = bytes.split_off(..if bytes.len() <= libc::PIPE_BUF { bytes.len() } else { length })?;
+        (!piece.is_empty()).then_some(piece)
+    })
+}
+
 /// Whether this is the command's process.
 pub(crate) fn is_command(process: u32) -> bool {
     COMMAND.get().is_some_and(|it| it.streams == Streams::Commands(Some(process)))
@@ -63,7 +78,9 @@ pub enum Report {
     Begun { step: String, adjourns: bool },
     /// Whether the first task needs the input from `srun`.
     WantsInput(bool),
-    /// It has opened the input's file anew, and has left it at this offset.
+    /// It has begun to take the bytes of the command's pipe, which until then it had only looked at.
+    InputTaken,
+    /// The program has come to this offset of its input, and no task can leave the command's there.
     InputAt(u64),
     /// This signal has reached the step.
     Signalled(i32),

@@ -142,13 +142,18 @@ pub fn appetite(setting: &Setting) -> Appetite {
     if setting.data.as_ref().is_some_and(|it| it.resume) { Appetite::Eager } else { Appetite::Sparing }
 }
 
+/// Whether a warden without a head leaves in its input what the program has not read.
+fn is_peering(setting: &Setting) -> bool {
+    setting.ends.are_commands && appetite(setting) == Appetite::Sparing
+}
+
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
     note_source(warden);
     let keeper = warden.clone();
     read(
         warden.setting.ends.input.as_ref(),
-        if warden.setting.ends.are_commands { appetite(&warden.setting) } else { Appetite::Eager },
+        if is_peering(&warden.setting) { Appetite::Peering } else { Appetite::Eager },
         warden.folder.is_some(),
         move |offset, bytes, rest| keeper.with(|state| state.logic.input.add(offset, bytes, rest)),
     );
@@ -216,7 +221,7 @@ pub fn report_use(term: &Term) -> Result<(), Over> {
     match term.warden.streams {
         Streams::Heads => tell(&Up::InputUsed(used)),
         Streams::Own if term.incarnation.founder == term.warden.me => stdin::note_used(used),
-        Streams::Own => {}
+        Streams::Own => stdin::note_used_elsewhere(used),
     }
     Ok(())
 }
@@ -273,7 +278,7 @@ fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
 }
 
 fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
-    let mut head_waits = term.warden.streams == Streams::Heads;
+    let mut head_waits = term.warden.streams == Streams::Heads || is_peering(&term.warden.setting);
     loop {
         let has_more = |state: &mut State| {
             let input = &state.logic.input;
@@ -286,10 +291,13 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             state.run.workers.feed.read() == state.logic.input.bytes().len()
                 && state.run.workers.feed.position > 0
         })?;
-        if has_taken_all && std::mem::take(&mut head_waits) {
+        if has_taken_all && head_waits {
+            // A warden that peers may have passed more on just now, and then waits for that to be taken too.
+            head_waits = term.warden.streams == Streams::Own;
             report_use(term)?;
         }
-        let is_first_unread = head_waits && term.with(|state| state.run.workers.feed.position > 0)?;
+        let is_first_unread =
+            head_waits && !has_taken_all && term.with(|state| state.run.workers.feed.position > 0)?;
         if term.wait_for(if is_first_unread { USE_POLL } else { LOSS_PATIENCE }, has_more)?.is_none() {
             match term.with(|state| state.logic.input.rest().clone())? {
                 _ if is_first_unread => continue,

@@ -92,8 +92,11 @@ fn launch(options: &RunOptions, program: &[OsString], file: Option<ReportFile>) 
         turn.end();
         record::end();
     }
-    stdin::leave_rest()
-        .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));
+    // The command that has started a task does that once the job has ended.
+    if !(outcome.has_left && setting.ends.are_commands) {
+        stdin::leave_rest()
+            .unwrap_or_else(|error| say(format_args!("cannot move on in standard input: {error}")));
+    }
     let status = outcome.ending.status;
     allocation::task::note_end(&outcome, setting.checkpoints.is_some());
     report.deliver(outcome)?;

@@ -2,10 +2,12 @@
 
 use super::handover::{Handover, SOCKET_KIND, VARIABLE};
 use crate::ends::{self, InputFile};
+use crate::event::Interrupted;
+use crate::nodes::console::write_output;
 use crate::slurm::{self, Layout};
 use crate::status::socket;
 use crate::stdin::{self, Appetite};
-use crate::step_reports::{Report, Sieve};
+use crate::step_reports::{Report, Sieve, atomic_pieces};
 use crate::terminal::say;
 use crate::threads;
 use anyhow::Context;
@@ -15,13 +17,13 @@ use lockclock_sys::user_signal::{self, DELAY, PASSED, UserSignal, is_ignored};
 use rustix::process::{
     Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal, set_parent_process_death_signal,
 };
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGPIPE, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::low_level::emulate_default_handler;
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Child, ChildStderr, ChildStdin, Command, Stdio};
+use std::process::{Child, ChildStderr, ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{env, sync::mpsc};
@@ -49,6 +51,7 @@ const SPREAD: Duration = Duration::from_secs(2);
 struct Heard {
     step: Option<String>,
     adjourns: bool,
+    is_asked_to_end: bool,
     /// The first task's process, if that runs on this machine.
     local_task: Option<OwnedFd>,
     /// When each signal last reached the step.
@@ -109,14 +112,36 @@ pub fn run(machines: usize) -> anyhow::Result<u8> {
     })?;
     attend(signals, Pid::from_child(&srun), shared.clone());
     let (input, errors) = srun.stdin.take().zip(srun.stderr.take()).expect("both are pipes");
+    let (output, pid, own) =
+        (srun.stdout.take().expect("it is a pipe"), Pid::from_child(&srun), shared.clone());
+    let shower = threads::spawn(move || show(output, pid, &own));
     follow(errors, input, Sieve::new(&handover.mark), &shared);
+    let cut = shower.join().expect("a panic aborts");
     let status = srun.wait()?;
     let heard = shared.lock();
     if let (Some(signal), []) = (heard.interruption, &heard.ends[..]) {
         user_signal::block_only(&[]);
         emulate_default_handler(signal)?;
     }
-    Ok(heard.status(status.code().or(status.signal().map(|it| 128 + it)).expect("it has ended") as u8))
+    let status =
+        heard.status(status.code().or(status.signal().map(|it| 128 + it)).expect("it has ended") as u8);
+    Ok(if cut.is_some_and(|has_ended_step| has_ended_step || status == 0) {
+        Interrupted(SIGPIPE).status() as u8
+    } else {
+        status
+    })
+}
+
+/// Shows the step's output, since `srun` would ignore a failure to. After one, tells whether it has ended the step for that.
+/// It does not while the program may be saving its work.
+fn show(mut output: ChildStdout, srun: Pid, shared: &Shared) -> Option<bool> {
+    let (mut buffer, mut cut) = (vec![0; 1 << 16], None);
+    while let Ok(count @ 1..) = output.read(&mut buffer) {
+        if cut.is_none() && !atomic_pieces(&buffer[..count]).all(write_output) {
+            cut = Some(!shared.lock().is_asked_to_end && kill_process(srun, Signal::TERM).is_ok());
+        }
+    }
+    cut
 }
 
 /// Gives the standard streams to the task that asks at a socket, whose name it gives.
@@ -137,7 +162,7 @@ fn start(machines: usize, handover: &Handover) -> anyhow::Result<Child> {
     CORE_VARIABLES.iter().for_each(|it| _ = command.env_remove(it));
     command.env(VARIABLE, serde_json::to_string(handover)?);
     // In a group of its own, it gets no Ctrl-C and nothing from `timeout`.
-    command.process_group(0).stdin(Stdio::piped()).stderr(Stdio::piped());
+    command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: between fork and exec it only makes system calls.
     unsafe {
         command.pre_exec(|| {
@@ -153,6 +178,7 @@ fn start(machines: usize, handover: &Handover) -> anyhow::Result<Child> {
 /// Shows the step's errors until they end, and acts on the reports among them.
 fn follow(mut errors: ChildStderr, input: ChildStdin, mut sieve: Sieve, shared: &Shared) {
     let (mut buffer, mut input) = (vec![0; 1 << 16], Some(input));
+    let (mut is_input_taken, mut used) = (false, None);
     while let Ok(count @ 1..) = errors.read(&mut buffer) {
         let mut rest = Vec::new();
         for report in sieve.sift(&buffer[..count], &mut rest) {
@@ -161,21 +187,24 @@ fn follow(mut errors: ChildStderr, input: ChildStdin, mut sieve: Sieve, shared: 
                     let mut heard = shared.lock();
                     (heard.step, heard.adjourns) = (Some(step), adjourns);
                 }
-                Report::WantsInput(wants) => input.take().filter(|_| wants).into_iter().for_each(pass_input),
-                Report::InputAt(offset) => rustix::fs::seek(io::stdin(), rustix::fs::SeekFrom::Start(offset))
-                    .map_or_else(
-                        |error| say(format_args!("cannot move on in standard input: {error}")),
-                        drop,
-                    ),
+                Report::WantsInput(wants) => {
+                    is_input_taken = wants;
+                    input.take().filter(|_| wants).into_iter().for_each(pass_input);
+                }
+                Report::InputTaken => is_input_taken = true,
+                Report::InputAt(offset) => used = Some(offset),
                 Report::Signalled(number) => _ = shared.lock().signals.insert(number, Instant::now()),
                 Report::Ended { status, witnesses } => shared.lock().ends.push((status, witnesses)),
             }
             shared.changed.notify_all();
         }
         // There is nowhere to tell of a failure to write errors.
-        let _ = io::stderr().write_all(&rest);
+        let _ = atomic_pieces(&rest).try_for_each(|it| io::stderr().write_all(it));
     }
     let _ = sieve.finish(io::stderr());
+    if let Some(Err(error)) = used.filter(|_| !is_input_taken).map(stdin::move_on) {
+        say(format_args!("cannot move on in standard input: {error}"));
+    }
 }
 
 /// For a first task that cannot have the input itself.
@@ -212,6 +241,7 @@ fn attend(signals: Vec<i32>, srun: Pid, shared: Arc<Shared>) {
                 .is_some_and(|(it, then)| it.is_like(signal) && came < then + DELAY);
             let is_idle = [SIGHUP, SIGQUIT].contains(&signal.number) && is_ignored(signal.number);
             if !is_repeat && !is_idle {
+                shared.lock().is_asked_to_end |= signal.asks_for_end();
                 pass_on(signal, came, srun, &shared);
             }
         }

@@ -66,7 +66,8 @@ fn take_streams(handover: &Handover) -> anyhow::Result<Streams> {
 /// Tells the command how the job has ended, if this machine has stayed until then. The input must have been left where it belongs.
 /// If `output_is_held` for checkpoints, it has all been shown before any machine learns of the end.
 pub fn note_end(outcome: &Outcome, output_is_held: bool) {
-    if COMMAND.get().is_some_and(|it| it.streams == Streams::SameInput)
+    if !outcome.has_left
+        && COMMAND.get().is_some_and(|it| it.streams == Streams::SameInput)
         && let Ok(offset) = rustix::fs::tell(io::stdin())
     {
         report(&Report::InputAt(offset));

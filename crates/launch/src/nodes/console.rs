@@ -3,6 +3,7 @@
 use super::output::Stream;
 use crate::event::{Event, Interrupted};
 use crate::signals;
+use crate::step_reports;
 use crate::terminal::say;
 use lockclock_node::claim;
 use lockclock_protocol::job::Ending;
@@ -26,7 +27,10 @@ pub fn write_output(bytes: &[u8]) -> bool {
     let _turn = io::stdout().lock();
     // SAFETY: it stays open, and is not closed here.
     let file = std::mem::ManuallyDrop::new(unsafe { File::from_raw_fd(libc::STDOUT_FILENO) });
-    let result = super::layout::write(&file, bytes);
+    let result = match step_reports::has_commands_streams() && !is_file() {
+        true => step_reports::atomic_pieces(bytes).try_for_each(|it| super::layout::write(&file, it)),
+        false => super::layout::write(&file, bytes),
+    };
     if let Err(error) = &result
         && error.kind() != ErrorKind::BrokenPipe
     {
@@ -137,6 +141,9 @@ impl Console {
                 drop(self.events.send(Event::Signal(SIGPIPE)))
             }
             Stream::Out => {}
+            Stream::Err if step_reports::has_commands_streams() => {
+                drop(step_reports::atomic_pieces(bytes).try_for_each(|it| io::stderr().write_all(it)))
+            }
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }
         *written = Instant::now();

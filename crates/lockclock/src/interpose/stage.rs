@@ -197,7 +197,11 @@ impl Stage {
     /// As for [`Stage::lend`].
     #[inline]
     pub unsafe fn finish(self, result: isize) {
-        for PrivateCopy { original, copy, layout, back } in self.copies.iter().rev() {
+        // Buffers are filled in turn, and may overlap. But a length that measures another buffer is lent after that.
+        let is_filled = |it: &&PrivateCopy| matches!(it.back, Back::Filled { .. });
+        let in_order =
+            self.copies.iter().filter(is_filled).chain(self.copies.iter().rev().filter(|it| !is_filled(it)));
+        for PrivateCopy { original, copy, layout, back } in in_order {
             // SAFETY: the caller's promise, and the copy was allocated with that layout.
             unsafe {
                 match back {

@@ -1,6 +1,6 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock and its waiters' mutex.
 
-use super::inherited::by_libc;
+use super::inherited::{by_libc, is_inherited};
 use super::mutex::{after_lock, pthread_mutex_lock, pthread_mutex_unlock, refuses_stranger};
 use super::stalled::{self, Kind};
 use super::{is_shared, name_of};
@@ -136,6 +136,13 @@ interposers! {
 }
 
 /// Whether a wait is ours to make, or a job that restarts must know of it.
-fn is_seen(cond: Cond, mutex: Mutex) -> bool {
+///
+/// # Safety
+/// The pointers must be good.
+unsafe fn is_seen(cond: Cond, mutex: Mutex) -> bool {
+    if is_inherited(cond) {
+        // SAFETY: the caller's pointer is good. libc would take the mutex's name for a count of past waiters, and never sleep.
+        unsafe { settle(mutex_of(cond), 0) };
+    }
     is_shared(cond) || is_shared(mutex) || restart::is_active()
 }

@@ -43,12 +43,16 @@ impl Object for sem_t {
     }
 }
 
+/// Whether it may have been shared in the parent.
+pub fn is_inherited<T>(object: *mut T) -> bool {
+    is_child() && !ATTACHMENTS.contains(&object.addr())
+}
+
 /// Has libc's function work on an object that is not shared. What is attached may be in use by other processes.
 ///
 /// # Safety
 /// The pointer must be good.
 pub unsafe fn by_libc<T: Object>(object: *mut T, real: impl FnOnce() -> c_int) -> c_int {
-    let is_inherited = is_child() && !ATTACHMENTS.contains(&object.addr());
     // SAFETY: the caller's promise.
-    if is_inherited && !unsafe { T::adapt(object.cast()) } { 0 } else { real() }
+    if is_inherited(object) && !unsafe { T::adapt(object.cast()) } { 0 } else { real() }
 }
