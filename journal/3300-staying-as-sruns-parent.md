@@ -24,6 +24,11 @@ That second way was nearly there. The runtime already stops a job that seeks in 
 - **Signals** first all went by `scancel`, which also kills a child of the program with SIGUSR1. The table of scripts then found the program's handler running twice, now and then. The first guess was that Slurm had reached two machines over 2 s apart, and 125 runs under load did not repeat it.
   A native program showed the cause: Slurm 22.05's `scancel` sends twice whenever another job is pending, 64 times of 64, and the test had two jobs. So signals go to the local task, which marks them as the whole job's. Without one, `srun` passes on those that it can.
 
+## What the first version broke
+
+A model that tried to break it found five regressions in 30 minutes. The worst: a piped input never ended, since a sparing reader waited for a report that only a head's warden made, and no script of the table read a pipe to its end.
+The pipe's second writer tore lines, a short input was lost with the first task, other machines merged repeated signals, and `srun` was stopped for writing to a terminal. Each is now a test.
+
 ## What is left
 
-From a login machine a pipe is read ahead, and a seek in the output stops the job. Once the first task has been drained, the output passes through `srun` again. `scancel --full` reaches `srun` too, which answers SIGTERM by killing the step.
+From a login machine a pipe is read ahead, and a seek in the output stops the job. Once the first task has been drained, the output passes through `srun` again, and a seek in it stops the job. `scancel --full` reaches `srun` too, which answers SIGTERM by killing the step.

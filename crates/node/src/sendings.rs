@@ -43,6 +43,8 @@ pub struct Sendings {
     /// The claims of this node's launcher that are still being told, with the times that name them.
     own: Vec<(Claim, Time)>,
     next: Option<Time>,
+    /// Those that one launcher has had for the whole job. No copy of them can follow here.
+    sole: Vec<UserSignal>,
     /// The last claim that each other node has made for each signal.
     heard: BTreeMap<(Slot, i32), Time>,
 }
@@ -53,6 +55,9 @@ impl Sendings {
         self.own.retain(|(it, _)| it.signal.number != claim.signal.number);
         self.own.push((claim, now));
         self.next = Some(now);
+        if claim.signal.is_for_job {
+            return;
+        }
         let sending = self.add(me, claim, now);
         sending.is_passed_on |= claim.is_decisive;
         // Its sender may have signalled the workers here too, and they know a duplicate by that.
@@ -62,7 +67,10 @@ impl Sendings {
     /// Takes the claim that has this `name` on its own machine.
     pub fn handle_others(&mut self, from: Slot, claim: Claim, name: Time, now: Time) {
         let key = (from, claim.signal.number);
-        if self.heard.insert(key, name) != Some(name) {
+        if self.heard.insert(key, name) == Some(name) {
+        } else if claim.signal.is_for_job {
+            self.sole.push(claim.signal.elsewhere());
+        } else {
             self.add(from, Claim { signal: claim.signal.elsewhere(), ..claim }, now);
         }
     }
@@ -92,7 +100,7 @@ impl Sendings {
 
     /// Whether it need not be polled.
     pub fn is_idle(&self) -> bool {
-        self.latest.is_empty() && self.own.is_empty()
+        self.latest.is_empty() && self.own.is_empty() && self.sole.is_empty()
     }
 
     /// The claims to tell the other machines of, with their names, if it is time to.
@@ -109,7 +117,7 @@ impl Sendings {
     /// waits, since it may yet.
     pub fn poll_due(&mut self, me: Slot, machines: usize, now: Time) -> Vec<UserSignal> {
         let is_old = |it: &Sending| now >= it.since + SPREAD;
-        let mut due = Vec::new();
+        let mut due = std::mem::take(&mut self.sole);
         for sending in self.latest.values_mut().filter(|it| it.receivers.contains(&me) || is_old(it)) {
             let is_for_job = sending.is_decided || 2 * sending.receivers.len() > machines;
             if is_for_job && !std::mem::replace(&mut sending.is_passed_on, true) {

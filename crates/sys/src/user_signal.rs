@@ -30,7 +30,7 @@ pub struct UserSignal {
     /// Whether it is a Ctrl-C, which a terminal sends to a whole group of processes.
     is_typed: bool,
     /// Whether it is the whole job's, though only one machine has had it.
-    is_for_job: bool,
+    pub is_for_job: bool,
     /// Tells it from all others that a command has had. It is 0 for one that went straight to a worker.
     pub id: u64,
 }

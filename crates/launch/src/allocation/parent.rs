@@ -160,6 +160,8 @@ fn start(machines: usize, handover: &Handover) -> anyhow::Result<Child> {
     command.args([format!("--nodes={machines}"), format!("--ntasks={machines}")]).args(STEP_OPTIONS);
     command.arg(env::current_exe()?).args(env::args_os().skip(1));
     CORE_VARIABLES.iter().for_each(|it| _ = command.env_remove(it));
+    // Its labels would stand before each report.
+    command.env_remove("SLURM_LABELIO");
     command.env(VARIABLE, serde_json::to_string(handover)?);
     // In a group of its own, it gets no Ctrl-C and nothing from `timeout`.
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -280,6 +282,8 @@ fn pass_on(signal: UserSignal, came: Instant, srun: Pid, shared: &Shared) {
         Some(Ok(())) => return,
         // The step has ended by itself, or Slurm is ending it.
         Some(Err(_)) if !shared.lock().ends.is_empty() || !patience.is_zero() => return,
+        // It complains of any machine whose task has left.
+        Some(Err(_)) if reaches_step(signal, came, shared) => return,
         Some(Err(why)) => say(format_args!("cannot pass signal {} on: {why}", signal.number)),
         None => shared.lock().interruption = Some(signal.number),
     }
@@ -287,6 +291,19 @@ fn pass_on(signal: UserSignal, came: Instant, srun: Pid, shared: &Shared) {
         // If it has ended already, so will the command.
         let _is_told = kill_process(srun, Signal::TERM);
     }
+}
+
+/// Whether a task says in time that it has had a signal which came here at this time.
+fn reaches_step(signal: UserSignal, came: Instant, shared: &Shared) -> bool {
+    let lacks_it = |heard: &mut Heard| {
+        heard.ends.is_empty() && heard.signals.get(&signal.number).is_none_or(|&it| it < came)
+    };
+    !shared
+        .changed
+        .wait_timeout_while(shared.lock(), crate::signals::PATIENCE, lacks_it)
+        .expect("a panic aborts")
+        .1
+        .timed_out()
 }
 
 #[cfg(test)]
