@@ -1,5 +1,7 @@
 # Gates on a file server
 
+**The part on renames and removals was wrong, and has been undone** ([3263](3263-a-rename-stays-one-request.md)).
+
 [2582](2582-late-calls-are-fenced-or-stop-the-job.md) stopped the job if a silent machine had a call by name under way on NFS. A job that writes and renames a file for each shot was ended by one loss of power in two to five.
 
 **What NFS allows.** A request names a directory by its handle, and an entry by its name. A client sends it again for ever. Version 3 has no session, and a client of version 4 whose lease has run out makes a new one, and goes on.

@@ -3,13 +3,13 @@
 //! Why it is safe. An attempt is among the warden's `unmade` ones from before its first record until the call may have changed something,
 //! and the next incarnation withdraws those. It [waits](await_calls) for the calls that the warden makes itself, so a member knows all their outcomes.
 
-use super::files::gates::{self, Owner, Purpose};
+use super::files::gates::{self, Owner};
 use super::files::takings::{self, Call};
 use super::files::{TRUST_VARIABLE, claims, resolve};
 use super::logging::{await_lease, record};
 use super::state::{Term, Warden};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Attempt, Driver, Failure, Over, Record, Taking, UndoLog};
+use lockclock_protocol::restart::{Attempt, Driver, Over, Record, Taking, UndoLog};
 use lockclock_sys::warden::{Change, Name, ToWorker};
 use rustix::io::Errno;
 
@@ -68,10 +68,6 @@ fn make(
         }
     };
     let calling = term.warden.calls.read().expect("a panic aborts");
-    if let Some(outcome) = pass(term, call)? {
-        note(&outcome);
-        return Ok(outcome);
-    }
     if call.way.is_some() {
         await_lease(term)?;
         let outcome = if call.receipt.is_some() {
@@ -92,22 +88,6 @@ fn make(
     note(&outcome);
     drop(calling);
     record(term, |recorder| recorder.note_returned(attempt)).map(|_| outcome)
-}
-
-/// Makes a call by way of a [gate](super::files::gates), if it can. Nothing is recorded meanwhile, since an open file has a passing name.
-fn pass(term: &Term, call: &Call) -> Result<Option<Result<(), Errno>>, Over> {
-    // The threads of a job on one machine have no tokens, and would see a file between its names.
-    let Some((passage, file)) = call.passage.as_ref().filter(|_| term.warden.setting.job.machines > 1) else {
-        return Ok(None);
-    };
-    let (recorder, last) =
-        (term.with(|state| state.run.workers.recorder.clone())?, call.to.as_ref().unwrap_or(&call.from));
-    let mut recorder = recorder.lock().expect("a panic aborts");
-    let Some((gate, folder)) = recorder.gate_for(last, Purpose::Taking).zip(last.parent()) else {
-        return Ok(None);
-    };
-    await_lease(term)?;
-    Ok(passage.make(&call.from, file, &gate, folder))
 }
 
 /// Logs that an attempt has changed nothing, and tells whether the recorder is then settled.
@@ -152,14 +132,7 @@ pub fn await_calls(warden: &Warden) {
 
 /// Closes the [`gates`] through which an earlier incarnation's calls may have gone, but for those of the other members, who close
 /// their own. Gives the obstacle, if there is one that may pass.
-pub fn close_gates(term: &Term, log: &UndoLog) -> Result<Option<String>, Failure> {
-    let is_jobs = |inode| {
-        log.outstanding().any(|it| match it {
-            Record::Moved(_, birth, _) => birth.inode == inode,
-            Record::Writing(burst) => burst.found.birth.inode == inode,
-            _ => false,
-        })
-    };
+pub fn close_gates(term: &Term, log: &UndoLog) -> Option<String> {
     for record in log.outstanding() {
         let Record::Bin(bin, boot) = record else { continue };
         let owner = match term.incarnation.members.iter().find(|it| it.boot == *boot) {
@@ -167,11 +140,9 @@ pub fn close_gates(term: &Term, log: &UndoLog) -> Result<Option<String>, Failure
             Some(_) => Owner::Living,
             None => Owner::Lost,
         };
-        match gates::close(bin.as_ref(), owner, &is_jobs) {
-            Ok(()) => {}
-            Err(error) if error.raw_os_error().is_none() => return Err(Failure::Obstacle(error.to_string())),
-            Err(error) => return Ok(Some(format!("{} cannot be emptied: {error}", bin.display()))),
+        if let Err(error) = gates::close(bin.as_ref(), owner) {
+            return Some(format!("{} cannot be emptied: {error}", bin.display()));
         }
     }
-    Ok(None)
+    None
 }

@@ -482,7 +482,7 @@ impl Host for Machine {
         term.warden.end_leftovers();
         super::attempts::await_calls(&term.warden);
         self.outlast("the files are left as they are", || {
-            super::attempts::close_gates(term, &heritage.undo)
+            Ok(super::attempts::close_gates(term, &heritage.undo))
         })?;
         if let Some(what) = heritage.undo.irreversible() {
             return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));

@@ -1,7 +1,6 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
 use super::calls::Calls;
-use super::files::gates::Purpose;
 use super::files::{Recorder, inodes, looks, resolve, sections};
 use super::lineage::bears_mark;
 use super::logging::{await_lease, hasten_readings, record};
@@ -197,8 +196,8 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 settle(record(term, |it| it.note_returned(Attempt { connection, number }))?)?
             }
             FromWorker::AskGate(name) => {
-                let gate = resolve(pid, &name)
-                    .and_then(|it| recorder.lock().expect("a panic aborts").gate_for(&it, Purpose::Making));
+                let gate =
+                    resolve(pid, &name).and_then(|it| recorder.lock().expect("a panic aborts").gate_for(&it));
                 warden::send(socket, &encode(&ToWorker::Gate(gate.map(Into::into)))).map_err(|_| Over)?
             }
             FromWorker::AskWay(name) => {

@@ -7,7 +7,7 @@
 //! A *bin* is a private directory that is placed and removed in the same way. Calls by name [go through it](super::takings).
 
 use super::FIRST_DIRECTORY;
-use super::gates::{self, Gates, Owner, Purpose};
+use super::gates::{self, Gates, Owner};
 use super::names::{is_local, takes_late_writes};
 use lockclock_protocol::restart::{OldBytes, Record};
 use lockclock_sys::warden::STASH_PREFIX;
@@ -191,9 +191,9 @@ impl Stashes {
     }
 
     /// The gate for a folder, if its device has a bin.
-    pub fn gate(&mut self, folder: &Path, purpose: Purpose) -> Option<PathBuf> {
+    pub fn gate(&mut self, folder: &Path) -> Option<PathBuf> {
         let Bin { path, gates, .. } = self.bins.get_mut(&folder.metadata().ok()?.dev())?.as_mut()?;
-        gates.of(path, folder, purpose)
+        gates.of(path, folder)
     }
 
     /// To be called before their records are logged.
@@ -260,12 +260,7 @@ pub fn remove<'a>(stashes: impl IntoIterator<Item = &'a PathBuf>) {
 
 /// A file server's client gives a hidden name to what is still open, and that must stay.
 fn remove_bin(path: &Path) -> io::Result<()> {
-    // One of the program's files may be in a gate, and the bin then stays.
-    gates::close(path, Owner::Living, &|_| false).inspect_err(|error| {
-        if error.raw_os_error().is_none() {
-            lockclock_launch::terminal::say(format_args!("{error}"));
-        }
-    })?;
+    gates::close(path, Owner::Living)?;
     // Once another machine has removed it, any user may put a link in its place.
     let bin = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
     for entry in Dir::read_from(&bin)? {

@@ -4,18 +4,15 @@
 //! before the call, by a step which fails if going back has [closed](close) it first. So a call with a closed receipt is never made.
 //! On a file server, the step that removes a file is to rename it to its receipt, which leaves no moment of doubt.
 //!
-//! Where a client may send a request late, the call goes through a [gate](super::gates) instead, if it can.
-//!
 //! The call's names lead through the bin, which going back removes. So a warden that wakes at the entry of its call finds nothing.
 
 use super::caches;
-use super::gates::{MADE, Passage};
-use rustix::fs::{Access, AtFlags, CWD, RenameFlags, access, renameat_with, unlinkat};
+use rustix::fs::{AtFlags, CWD, RenameFlags, renameat_with, unlinkat};
 use rustix::io::Errno;
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 /// What a receipt says.
@@ -40,8 +37,6 @@ pub struct Call {
     pub may_be_binned: bool,
     /// Whether it is to be freed only after the call. That can take long, and the outcome would be in doubt meanwhile.
     pub is_held: bool,
-    /// How it goes through a [gate](super::gates), and what it takes there.
-    pub passage: Option<(Passage, fs::Metadata)>,
 }
 
 /// Whether a call with this outcome may have changed something.
@@ -50,37 +45,10 @@ pub fn stands(outcome: Result<(), Errno>) -> bool {
 }
 
 fn made(receipt: &Path) -> PathBuf {
-    receipt.with_extension(MADE)
+    receipt.with_extension("made")
 }
 
 impl Call {
-    /// Nothing, if the second step is likely to fail, or if the call takes the last name of a file that `is_open`. The client would then
-    /// hide that by a rename of its own.
-    pub fn plan_passage(
-        &self,
-        file: &fs::Metadata,
-        is_contested: bool,
-        is_open: impl Fn(&Path, &fs::Metadata) -> bool,
-    ) -> Option<Passage> {
-        let (from, last) = (&self.from, self.to.as_ref().unwrap_or(&self.from));
-        let old = self.to.as_ref().map(|it| it.symlink_metadata());
-        let will_do = match &old {
-            _ if !file.is_dir() && last.as_os_str().as_encoded_bytes().ends_with(b"/") => false,
-            None if file.is_dir() => {
-                self.flags == AtFlags::REMOVEDIR.bits() && from.read_dir().ok()?.next().is_none()
-            }
-            None => self.flags == 0 && !is_open(from, file),
-            Some(_) if self.flags != 0 || access(last.parent()?, Access::WRITE_OK).is_err() => false,
-            Some(Ok(old)) => {
-                !file.is_dir() && !old.is_dir() && old.ino() != file.ino() && !is_open(last, old)
-            }
-            Some(Err(error)) => error.kind() == ErrorKind::NotFound && !last.starts_with(from),
-        };
-        let receipt = self.receipt.as_ref()?.file_name()?.to_str()?.parse().ok().filter(|_| is_contested);
-        let (replaces, name) = (old.map(|it| it.map_or(0, |it| it.ino())), last.file_name()?.into());
-        will_do.then_some(Passage { receipt, replaces, name })
-    }
-
     /// Nothing, if its receipt cannot be made. Then the call has not been either.
     pub fn make_with_receipt(&self) -> Option<Result<(), Errno>> {
         let receipt = self.receipt.as_ref()?;
@@ -118,13 +86,8 @@ impl Call {
 
     /// To be called once the log has the outcome. What this fails to remove goes with the bin.
     pub fn drop_receipt(&self) {
-        let remove = |receipt: &Path| match &self.passage {
-            Some((Passage { receipt: None, .. }, _)) => Ok(()),
-            Some(_) => fs::remove_dir(made(receipt)),
-            None => fs::remove_file(made(receipt)).or_else(|_| fs::remove_file(receipt)),
-        };
         if let Some(receipt) = &self.receipt
-            && let Err(error) = remove(receipt)
+            && let Err(error) = fs::remove_file(made(receipt)).or_else(|_| fs::remove_file(receipt))
         {
             tracing::debug!(?receipt, "it was not removed: {error}");
         }
@@ -175,7 +138,6 @@ mod tests {
                 receipt: Some(receipt.clone()),
                 may_be_binned,
                 is_held: true,
-                passage: None,
             },
             receipt,
         )

@@ -2,7 +2,7 @@
 //!
 //! The requests for one file are served in turn. Each is granted once all whom it concerns have answered a recall.
 
-use super::messages::{Cache, FIRST_FOR_RENAMES, Grant, Key, Naming, Recall, Right, Want};
+use super::messages::{Cache, Grant, Key, Naming, Recall, Right, Want};
 use super::paths::Paths;
 use lockclock_protocol::WorkerId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -128,10 +128,7 @@ impl Manager {
 
     /// The workers that may have a regular file open.
     pub fn holders(&self) -> BTreeSet<WorkerId> {
-        self.files
-            .range(1..FIRST_FOR_RENAMES)
-            .flat_map(|(_, file)| file.holders.keys().map(|client| client.0))
-            .collect()
+        self.files.range(1..).flat_map(|(_, file)| file.holders.keys().map(|client| client.0)).collect()
     }
 
     pub fn handle_length(&mut self, key: Key, length: u64) {

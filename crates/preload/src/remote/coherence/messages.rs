@@ -3,10 +3,6 @@
 use serde::{Deserialize, Serialize};
 use std::ffi::CString;
 
-/// No file has an inode from here on. These are the tokens for [renames](super::renames). Names share them, so that a search through
-/// many folders asks for few.
-pub const FIRST_FOR_RENAMES: u64 = u64::MAX << 6;
-
 /// One kernel's cache of one file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cache {

@@ -30,7 +30,6 @@ mod messages;
 mod names;
 mod paths;
 mod post;
-mod renames;
 
 pub use children::note_hearing;
 pub use messages::Want;
@@ -106,27 +105,6 @@ pub fn make(call: SystemCall, make: impl FnOnce(SystemCall) -> Result<usize, Err
         flush_other_machines();
         return make(call);
     }
-    let name = call.names().next().filter(|_| crate::restart::is_active());
-    let result = match name.filter(|_| call.deed() == Deed::Rename) {
-        Some(name) => undisturbed(|| {
-            let _kept = privately(move || renames::begin(name));
-            make_with_tokens(call, make)
-        }),
-        None => make_with_tokens(call, make),
-    };
-    if let (Some(name), Err(Errno::NOENT)) = (name, result)
-        && is_in_use()
-    {
-        undisturbed(|| privately(move || renames::await_all(name)));
-    }
-    runtime::pause::catch_up();
-    result
-}
-
-fn make_with_tokens(
-    call: SystemCall,
-    make: impl FnOnce(SystemCall) -> Result<usize, Errno>,
-) -> Result<usize, Errno> {
     // The loader has seen the real numbers of the libraries that the program began with.
     let is_shown = call.deed() == Deed::Examine && (!runtime::inside() || is_deputy());
     let make =
@@ -136,7 +114,9 @@ fn make_with_tokens(
         (if used.is_some() { Ok(make(call)) } else { Err(make) }, sequel)
     });
     let result = outcome.unwrap_or_else(|make| make(call));
-    undisturbed(|| privately(move || sequel.follow(call, result)))
+    let result = undisturbed(|| privately(move || sequel.follow(call, result)));
+    runtime::pause::catch_up();
+    result
 }
 
 /// Runs `work`, in which the runtime itself uses a file. It must touch no shared memory.
@@ -212,9 +192,7 @@ fn flush_other_machines() {
     let list = |machine| post::with_manager(None, |manager| manager.written_beyond(machine));
     let cache = privately(names::outside);
     let written = super::try_ask(MAIN, list, cache.machine).unwrap_or_default();
-    for inode in
-        written.into_iter().filter(|&inode| inode != names::INODE && inode < messages::FIRST_FOR_RENAMES)
-    {
+    for inode in written.into_iter().filter(|&inode| inode != names::INODE) {
         undisturbed(|| privately(move || holder::acquire(Key { inode, cache }, Want::Read, None, drop)));
     }
 }

@@ -3,8 +3,7 @@
 
 use super::line::{notify, query, tell_warden};
 use super::listings;
-use crate::base::context::{Flag, ProcessWide, is_child, is_deputy, is_rank};
-use crate::base::file_systems;
+use crate::base::context::{Flag, ProcessWide, is_child, is_deputy};
 use crate::base::patience::WAITS;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{SystemCall, borrow};
@@ -199,20 +198,9 @@ fn report(inquiry: Inquiry, is_there: bool, may_be_there: bool) {
         None | Some(Err(Errno::NOENT)) if !is_there => None,
         _ => return,
     };
-    let may_be_on_its_way = !is_there && is_rank() && is_on_file_server(Path::new(&inquiry.path));
     notify(&FromWorker::Found(inquiry, found));
-    // Ranks have no tokens. The warden reads no further while one of its renames has a file between its two names.
-    if may_be_on_its_way {
-        query(&FromWorker::Renew);
-    }
     HAS_UNHEARD.set(true);
     HAS_UNLOGGED.set(true);
-}
-
-fn is_on_file_server(path: &Path) -> bool {
-    let folder = path.parent().unwrap_or(path);
-    rustix::fs::stat(folder)
-        .is_ok_and(|it| !file_systems::is_coherent(it.st_dev, || rustix::fs::statfs(folder)))
 }
 
 /// Answers a `stat` or an `access` for a thing that was like this. If it is gone, the root has what the measure lacks.

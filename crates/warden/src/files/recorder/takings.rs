@@ -1,7 +1,6 @@
 //! The records by which going back knows [who has taken a name away](super::super::claims), and the ways of calls by name.
 
 use super::Recorder;
-use crate::files::gates::Purpose;
 use crate::files::names::{is_local, is_posix, resolve, takes_late_writes};
 use crate::files::sight;
 use crate::files::takings::Call;
@@ -31,8 +30,8 @@ impl Recorder {
     }
 
     /// The gate for this name, if its file system has a bin that the log has.
-    pub fn gate_for(&mut self, path: &Path, purpose: Purpose) -> Option<PathBuf> {
-        self.stashes.gate(path.parent().filter(|_| !self.has_given_up)?, purpose)
+    pub fn gate_for(&mut self, path: &Path) -> Option<PathBuf> {
+        self.stashes.gate(path.parent().filter(|_| !self.has_given_up)?)
     }
 
     /// For an attempt that has been prepared, if it is to rename or remove something: adds to its `records`, and gives the call
@@ -66,8 +65,7 @@ impl Recorder {
             // A checkpoint knows a removed file that is open or mapped by its last name.
             let is_open = || sight::descriptors_on(pid, &now).next().is_some() || sight::maps(pid, &from);
             let is_plain_unlink = to.is_none() && flags == 0 && now.is_file();
-            let mut call = Call {
-                passage: None,
+            Some(Call {
                 may_be_binned: is_contested && is_plain_unlink && !is_local && is_posix(&from) && !is_open(),
                 is_held: is_local && now.is_file() && to.is_none(),
                 way: bin.as_ref().map(|it| it.way()),
@@ -76,14 +74,7 @@ impl Recorder {
                 from: as_given(name)?,
                 to,
                 flags,
-            };
-            if call.way.is_some() && takes_late_writes(&from) {
-                let is_open = |path: &Path, it: &_| {
-                    sight::descriptors_on(pid, it).next().is_some() || sight::maps(pid, path)
-                };
-                call.passage = call.plan_passage(&now, is_contested, is_open).map(|it| (it, now));
-            }
-            Some(call)
+            })
         });
         records.extend(call.iter().filter(|it| it.way.is_none()).map(|_| Record::Unfenced(attempt, warden)));
         if let Some((place, pending)) = place.zip(self.pending.get_mut(&attempt)) {
