@@ -194,7 +194,8 @@ impl<'a> Judge<'a> {
         let now = stamp_of(&file.metadata()?);
         let (bytes, mut bearers) = (bytes.start..bytes.end.min(now.length), self.lives.bearers(path));
         let mut left = None::<RangeSet<u64>>;
-        for index in self.lives.named(path, now.birth).chain(bearers.next()).chain(bearers.rev()) {
+        let named = self.lives.named(path, now.birth).chain(bearers.next()).chain(bearers.rev());
+        for index in named.chain(std::iter::once_with(|| self.lives.brought_to(path, now.birth)).flatten()) {
             let (life, account) = (&self.lives.all[index], self.account(index, &file, &now)?);
             if self.may_have_lost_entries(life) {
                 return Ok(Ok(Proof::PowerCut));

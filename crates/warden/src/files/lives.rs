@@ -47,6 +47,8 @@ pub struct Lives<'a> {
     /// The last to have each device and inode, and all that have had each name.
     by_inode: BTreeMap<(u64, u64), usize>,
     by_name: BTreeMap<&'a Path, Vec<usize>>,
+    /// The renames that going back undoes, each with its old name and its new, the earliest first.
+    moves: Vec<(&'a Path, &'a Path)>,
     /// The device of each folder, if machines agree on its inodes and times.
     devices: BTreeMap<&'a Path, Option<u64>>,
     /// The lengths and times that files had at the checkpoint, or that the job has given them. A backup has no more than these.
@@ -152,6 +154,7 @@ impl<'a> Lives<'a> {
                     (lives.all[index].name, lives.all[index].may_be_gone) = (to.as_ref(), false);
                     lives.by_name.entry(to.as_ref()).or_default().push(index);
                 }
+                Record::Moved(_, _, to) => lives.moves.push((path, to.as_ref())),
                 Record::Linked(_, birth) => {
                     lives.with_inode(path, *birth).into_iter().for_each(|it| lives.all[it].is_linked = true)
                 }
@@ -190,6 +193,18 @@ impl<'a> Lives<'a> {
     /// All that have had this name, the earliest first.
     pub fn bearers(&self, path: &Path) -> impl DoubleEndedIterator<Item = usize> {
         self.by_name.get(path).into_iter().flatten().copied()
+    }
+
+    /// Those that going back may have brought to this name along with their folder. None if the file's inode tells which it is.
+    pub fn brought_to(&self, path: &Path, birth: Birth) -> Vec<usize> {
+        let mut names = BTreeSet::from([path]);
+        for (from, to) in self.moves.iter().filter(|_| self.with_inode(path, birth).is_none()) {
+            let below = names.iter().filter(|it| *it != from).filter_map(|it| it.strip_prefix(from).ok());
+            let later = below.filter_map(|rest| Some(*self.by_name.get_key_value(&*to.join(rest))?.0));
+            names.extend(Vec::from_iter(later));
+        }
+        names.remove(path);
+        names.into_iter().flat_map(|it| self.bearers(it).rev()).collect()
     }
 
     /// Whether an empty file may be one that the job has made and never written to.
