@@ -28,3 +28,5 @@ Those that lost were reasoned through, and not built. A request that is atomic n
 a new file has two links and its owner's rights for a moment, and each gate is for a moment a hidden entry of its folder, as a stash can be.
 
 **Cost.** A machine that falls silent within a rename or a removal stops the job, as in 0.5.0. Two cases in `tests/known_bugs/restart` show it. The second step, its recovery and the tokens are deleted.
+
+**A fault of the imitation.** The test of the lock file then stopped with `EIO` in 6 of 74 runs. The imitated client looked a name up twice, and a rival's rename in between left it a file with no handle. With one lookup, 147 of 147 passed.
