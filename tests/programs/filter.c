@@ -131,6 +131,11 @@ int main(int count, char **arguments) {
     } else if (!strcmp(way, "review")) {
         review(NULL), run_elsewhere(review), rest(), puts("end"), fflush(stdout);
         return system("wc -l < out") != 0;
+    } else if (!strcmp(way, "follow")) {
+        puts("first"), fflush(stdout);
+        FILE *file = fopen("out", "r");
+        puts("second"), rest();
+        printf("read %zu\n", fread(line, 1, sizeof line, file));
     } else if (!strcmp(way, "measure")) {
         measure(NULL), run_elsewhere(measure), rest(), measure(NULL);
     } else if (!strcmp(way, "records")) {

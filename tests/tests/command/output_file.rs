@@ -335,6 +335,19 @@ fn though_the_program_had_looked_at_it() {
     assert_outlives_mains_node(&sandbox, job);
 }
 
+/// The file is shorter than a page, and grows by what that checkpoint shows.
+#[test]
+fn though_the_program_had_it_open_at_the_checkpoint() {
+    let sandbox = with_filter();
+    sandbox.shell("./filter follow > out; mv out native; touch hold").finish().success();
+    let options = format!("{RESTART} --checkpoint-every 2s --name {}", sandbox.job_name());
+    let job = sandbox.shell(&format!("exec ./lockclock run {options} -- ./filter follow > out"));
+    job.eventually("a checkpoint", || {
+        fs::read_to_string(sandbox.path("out")).is_ok_and(|it| it.contains("second")).then_some(())
+    });
+    assert_outlives_mains_node(&sandbox, job);
+}
+
 #[test]
 fn though_the_program_has_measured_it_since_the_checkpoint() {
     let sandbox = with_filter();

@@ -158,7 +158,7 @@ fn times(status: &Stat) -> [(i64, u64); 2] {
     [(status.st_mtime, status.st_mtime_nsec), (status.st_ctime, status.st_ctime_nsec)]
 }
 
-/// A hash of a small file, or of pieces from all over a large one. What cannot be read is left out.
+/// A hash of a file's first `length` bytes, or of pieces from all over those if they are many. What cannot be read is left out.
 fn sample(file: BorrowedFd, length: u64) -> u64 {
     const PIECES: u64 = 64;
     const PIECE_BYTES: u64 = 4096;
@@ -169,7 +169,8 @@ fn sample(file: BorrowedFd, length: u64) -> u64 {
     let offsets = (0..last).step_by((last / PIECES).max(PIECE_BYTES) as usize).chain([last]);
     offsets.fold(0, |hash, offset| {
         let count = rustix::io::pread(file, &mut piece[..], offset).unwrap_or(0);
-        FxBuildHasher.hash_one((hash, &piece[..count]))
+        // A short file may have grown within its only piece.
+        FxBuildHasher.hash_one((hash, &piece[..count.min(length as usize)]))
     })
 }
 
