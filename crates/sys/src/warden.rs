@@ -262,7 +262,7 @@ pub enum ToWorker {
     DrawnBefore(Option<bool>),
     /// Whether the undo log has had every move that the job has made in its command's files since the checkpoint.
     Offsets(bool),
-    /// Whether no worker has run since the checkpoint.
+    /// Whether no worker has run since the checkpoint, and none had a file's lock there.
     Lossless(bool),
     /// How far it had got ready for each of the users' signals, before the job went back, and until when [`since_boot`] they wait for that.
     Steps([crate::signal_board::Steps; crate::user_signal::PASSED.len()], Duration),

@@ -235,7 +235,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                 warden::send(socket, &encode(&ToWorker::Copies(copies))).map_err(|_| Over)?
             }
             FromWorker::AskLossless => {
-                let answer = ToWorker::Lossless(term.incarnation.changes.is_lossless);
+                let is_lossless = term.incarnation.changes.is_lossless;
+                let answer = ToWorker::Lossless(term.with(|state| {
+                    state
+                        .logic
+                        .heritage
+                        .iter()
+                        .all(|it| super::files::may_open_files_change(&it.undo, is_lossless))
+                })?);
                 warden::send(socket, &encode(&answer)).map_err(|_| Over)?
             }
             FromWorker::AskInodes => {

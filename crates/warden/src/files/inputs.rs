@@ -138,9 +138,15 @@ fn is_childs(own: &Own, reading: &Reading, is_here: bool) -> bool {
     (children.is_product(target) || is_cached(reading)) && (!is_here || children.have_left(target))
 }
 
+/// After a change that `is_lossless` nothing is read or written again, so other programs were as free to change files as ever. But
+/// that change has let go of the job's locks for a moment, and any of those may have guarded any file.
+pub fn may_open_files_change(log: &UndoLog, is_lossless: bool) -> bool {
+    is_lossless && !log.records().any(|it| matches!(it, Record::Held(_)))
+}
+
 /// Fails if a file is not as the job has read it, unless the job has changed it or a child had made it. This member judges those on
-/// its disks, and its own copies of those whose reader `runs_here` now. After a change that `is_lossless` nothing is read again, so
-/// an unlocked file need only be the same file.
+/// its disks, and its own copies of those whose reader `runs_here` now. If [open files may change](may_open_files_change),
+/// one need only be the same file.
 pub fn check_inputs(
     log: &UndoLog,
     me: Peer,
@@ -166,9 +172,7 @@ pub fn check_inputs(
     let overhung = BTreeSet::from_iter(
         log.records().filter_map(|it| if let Record::Overhung(path) = it { Some(path) } else { None }),
     );
-    let locked = BTreeSet::from_iter(
-        log.records().filter_map(|it| if let Record::Held(lock) = it { Some(&lock.path) } else { None }),
-    );
+    let may_have_changed = may_open_files_change(log, is_lossless);
     let (mut judged, mut starts) = (BTreeSet::new(), Starts::new());
     let undone = readings.len() - log.outstanding().filter(|it| matches!(it, Record::Read(_))).count();
     for (index, reading) in readings.into_iter().enumerate() {
@@ -182,7 +186,7 @@ pub fn check_inputs(
             continue;
         }
         let is_same_file = || fs::metadata(target).is_ok_and(|it| stamp_of(&it).0 == version.stamp.0);
-        if is_lossless && is_here && !locked.contains(target) && is_same_file() {
+        if may_have_changed && is_here && is_same_file() {
             continue;
         }
         let reading = Reading { version: Version { whole, ..*version }, ..reading.clone() };

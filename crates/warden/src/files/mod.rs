@@ -59,6 +59,7 @@ pub use aside::Aside;
 pub use checks::{TRUST_VARIABLE, check_code, check_others, check_written, verify};
 pub use children::trace_of;
 pub use durable::{lengths, note_sound_disks, paths_in, sync, sync_all_disks};
+pub use inputs::may_open_files_change;
 pub use inputs::{check_inputs, to_be_remade};
 pub use links::check_links;
 pub use names::{is_local, resolve};

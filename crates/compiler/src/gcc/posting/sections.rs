@@ -262,7 +262,8 @@ impl<'e, 'a> Prover<'e, 'a> {
         };
         let is_allowed = self.reads
             || self.may_load(load.expression, path.parts[load.place])
-            || self.section == Section::Merge && updates.iter().any(is_operand);
+            // A private copy has no symbol, whatever it is called.
+            || self.section == Section::Merge && path.address(load).0.contains('%') && updates.iter().any(is_operand);
         let may_be_target = |update: &Update<'e, 'a>| overlap(path, update.store, load) == Some(true);
         updates.iter().flat_map(Update::loads).any(|its| its.is_same(load))
             || is_allowed && !updates.iter().any(may_be_target)

@@ -37,7 +37,7 @@ pub enum Proof {
 pub struct KnownCopies {
     /// The job resumes, so the user may have copied any.
     pub is_resumed: bool,
-    /// No worker has run since the checkpoint, so nothing is read or written again.
+    /// No worker has run since the checkpoint, so nothing is read or written again, and none had a file's lock there.
     pub is_lossless: bool,
     /// Those that going back has made anew, each with its old inode and its new.
     pub put_back: Vec<(OsString, [u64; 2])>,
