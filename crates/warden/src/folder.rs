@@ -5,6 +5,7 @@
 //! missing, so that another machine's copy is used. Only the log's last entry may be cut short, or end in zeroes: its change was never made.
 //! Each file begins with its job's [`Label`] and origin, so no job goes on from another's, or overwrites it.
 
+use super::entries::{append, is_unwritten, next};
 use super::keepers::{Keepers, Search};
 use super::label::Label;
 use super::sightings::{self, Sighting};
@@ -12,7 +13,6 @@ use super::writes::{Paced, Writes};
 use lockclock_launch::terminal::say;
 use lockclock_node::claim::{Claim, FolderError};
 use lockclock_node::listing::{self, DRAFT, HERITAGE, SHARE, is_of_checkpoint};
-use lockclock_node::seal::fingerprint;
 use lockclock_protocol::disk::afresh::{Kind, Listing};
 use lockclock_protocol::restart::{
     CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares, Showing,
@@ -21,7 +21,7 @@ use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -43,38 +43,6 @@ pub struct Folder {
     search: Mutex<Search>,
     /// That of the first file that was read, or why this job may not use that file.
     origin: OnceLock<Result<u64, String>>,
-}
-
-pub(super) const ENTRY_HEADER: usize = 8 + 8 + 32;
-
-/// An entry is its length, that with every bit flipped, a hash, and the bytes.
-fn append(file: &mut Paced, entry: &impl Serialize) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(entry).map_err(io::Error::other)?;
-    let length = bytes.len() as u64;
-    file.write_all(&[&length.to_le_bytes()[..], &(!length).to_le_bytes(), &fingerprint(&bytes)].concat())?;
-    file.write_all(&bytes)
-}
-
-pub(super) fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
-    let (mut lengths, mut hash) = ([[0; 8]; 2], [0; 32]);
-    file.read_exact(lengths.as_flattened_mut()).and_then(|()| file.read_exact(&mut hash))?;
-    let [length, flipped] = lengths.map(u64::from_le_bytes);
-    let mut bytes = vec![0; if length == !flipped { length as usize } else { 0 }];
-    file.read_exact(&mut bytes)?;
-    match postcard::from_bytes(&bytes) {
-        Ok(value) if fingerprint(&bytes) == hash => Ok(value),
-        _ => Err(io::Error::other("it is damaged")),
-    }
-}
-
-/// Whether the entry at `start` is the last, and a power cut has left zeroes for all of it or for its last sectors.
-fn is_unwritten(file: &mut (impl Read + Seek), start: u64) -> io::Result<bool> {
-    const SECTOR: u64 = 512;
-    let mut rest = Vec::new();
-    file.seek(SeekFrom::Start(start)).and_then(|_| file.read_to_end(&mut rest))?;
-    let Some(last) = rest.iter().rposition(|&byte| byte != 0) else { return Ok(true) };
-    rest.truncate(((start + last as u64 + 1).next_multiple_of(SECTOR) - start) as usize);
-    Ok(next::<()>(&mut &rest[..]).is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof))
 }
 
 impl Folder {

@@ -31,6 +31,7 @@ mod budget;
 mod calls;
 mod connections;
 mod dismissals;
+mod entries;
 mod extended;
 mod files;
 mod folder;

@@ -1,6 +1,6 @@
 //! How far the job has come in each folder of `--data` that a machine can see, be that another's or in use. No lock is taken.
 
-use super::folder::{ENTRY_HEADER, next};
+use super::entries::{ENTRY_HEADER, next};
 use super::label::Label;
 use lockclock_launch::threads;
 use lockclock_node::listing::HERITAGE;
