@@ -7,21 +7,30 @@ use super::{Answer, Lengths, Place, Question, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::time::SystemTime;
 
 /// Those of one checkpoint, or one member's part of them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Premises {
     /// The files that it has read, and never written.
     pub sources: BTreeMap<Place, Version>,
-    /// Whether it has read more than those.
+    /// The folders in which it has read more than those: each one's inode, and the time of the checkpoint there.
+    pub folders: BTreeMap<Place, (u64, SystemTime)>,
+    /// Whether it has read in more folders than those.
     pub has_more_sources: bool,
+    /// Whether it has run a child that was not watched.
+    pub has_run_child: bool,
+    /// The sources among its arguments that it has first read after that. A later child may update them.
+    pub after_child: BTreeSet<Place>,
+    /// A hash of each library of the user's that it began with. These count only once it has ended.
+    pub libraries: BTreeMap<Place, [u8; 32]>,
     /// The files that it has read, and that others have been seen to change while it ran.
     pub unsteady: BTreeSet<Place>,
     /// The last answer to what it has asked about other names. These count only once it has ended.
     pub looks: BTreeMap<(Place, Question), Answer>,
     /// The files that its first command was given open for reading, by machine and descriptor. So do these.
     pub given: BTreeMap<(u16, i32), Version>,
-    /// Whether it may have taken in what nobody has seen, as by a child that was not watched. And this.
+    /// Whether it may have taken in or written what is not listed here, as by a child. And this.
     pub has_unknown_inputs: bool,
     /// Where each name among its arguments has led on its first machine.
     pub targets: BTreeMap<OsString, OsString>,
@@ -35,6 +44,10 @@ impl Premises {
     /// Adds another member's part. Of two versions of a file, the later counts.
     pub fn add(&mut self, other: Self) {
         other.sources.into_iter().for_each(|(place, version)| self.add_source(place, version));
+        self.folders.extend(other.folders);
+        self.has_run_child |= other.has_run_child;
+        self.after_child.extend(other.after_child);
+        self.libraries.extend(other.libraries);
         self.has_more_sources |= other.has_more_sources;
         self.has_unknown_inputs |= other.has_unknown_inputs;
         self.unsteady.extend(other.unsteady);

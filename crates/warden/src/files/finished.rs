@@ -7,14 +7,15 @@ use super::given;
 use super::looks::{answer_of, list};
 use super::premises::{self, is_among_users_files};
 use super::written::may_differ;
+use crate::process::hash_of;
 use lockclock_launch::setting::Setting;
 use lockclock_protocol::restart::{Answer, Driver, Heritage, Manifest, Place, Question};
 use lockclock_sys::warden::Measure;
 use std::collections::BTreeSet;
-use std::fs::{self, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Something that has changed since, as far as this member can see.
 pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Option<String> {
@@ -40,6 +41,13 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     }
     let path = (then.unsteady.first().map(|it| it.path().into()))
         .or_else(|| premises::changed_source(term, setting, heritage))
+        .or_else(|| lost_source(term, heritage))
+        .or_else(|| {
+            let mut libraries =
+                then.libraries.iter().filter(|it| is_here(it.0) && !own.contains(it.0.path()));
+            let found = libraries.find(|(place, then)| hash_of(&place.path).ok() != Some(**then));
+            found.map(|it| it.0.path().into())
+        })
         .or_else(|| outputs.find(|(place, it)| is_changed(place.path(), it)).map(|it| it.0.path().into()))
         .or_else(|| {
             let found = looks.find(|((place, question), it)| differs(place.path(), *question, it, &own));
@@ -52,10 +60,20 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     }
 }
 
+/// A source that cannot be read any more, or an argument that has led to one and leads nowhere.
+fn lost_source(term: &impl Driver, heritage: &Heritage) -> Option<PathBuf> {
+    let then = &heritage.manifest.premises;
+    let sources = then.sources.keys().filter(|it| premises::is_seen_by(term, it));
+    let sources = BTreeSet::from_iter(sources.map(Place::path));
+    let arguments = then.targets.iter().filter(|it| term.place() == 0 && sources.contains(Path::new(it.1)));
+    let mut all = sources.iter().copied().chain(arguments.map(|it| Path::new(it.0)));
+    all.find(|it| !it.is_file() || File::open(it).is_err()).map(Into::into)
+}
+
 /// Why it may have changed all the same.
 pub fn doubt(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Option<String> {
     if heritage.manifest.premises.has_unknown_inputs {
-        return Some("not all of its inputs are known, such as those of its children".into());
+        return Some("not all of its inputs and outputs are known, such as those of its children".into());
     }
     let name = premises::changed_variable_of_interpreter(term, setting, heritage)?;
     Some(format!("the variable {} has changed, which it may have read", name.display()))

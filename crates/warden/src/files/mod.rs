@@ -14,6 +14,7 @@ pub mod drafts;
 mod durable;
 pub mod fences;
 pub mod finished;
+mod folders;
 mod foreign;
 pub mod gates;
 pub mod given;

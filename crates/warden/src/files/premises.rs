@@ -9,13 +9,13 @@
 use super::links::links_of;
 use super::own::Own;
 use super::versions::{SMALL_BYTES, begins_with, has_time_of, is_untouched, version_of};
-use super::{FIRST_DIRECTORY, TRUST_VARIABLE, look};
+use super::{FIRST_DIRECTORY, TRUST_VARIABLE, folders, look};
 use lockclock_launch::nodes::environment;
 use lockclock_launch::setting::Setting;
 use lockclock_node::program::find_program_on;
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::restart::{
-    Answer, Driver, Heritage, Place, Premises, Question, Reading, Record, Seen, UndoLog, Version,
+    Answer, Driver, Heritage, Place, Premises, Question, RAN_A_CHILD, Reading, Record, Seen, UndoLog, Version,
 };
 use lockclock_sys::warden::{is_installed, marks_of_variable};
 use memchr::memmem;
@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io, iter, path};
 
 /// The variables that differ from one login or allocation to the next. A name that ends in `*` stands for all that begin so.
@@ -43,15 +44,22 @@ const PACKERS: [&str; 8] =
 /// The most sources for which one member answers, and the most names that its looks have. Each checkpoint's manifest has them all.
 const MAX_SOURCES: usize = 100_000;
 const MAX_LOOKS: usize = 20_000;
+/// Of any further source it keeps only the folder, and so many of those.
+const MAX_FOLDERS: usize = 100_000;
 /// The most files that it remembers to be unsteady. Any other is a source again when it is next read.
 const MAX_UNSTEADY: usize = 10_000;
 /// It looks at so many sources in each checkpoint, in turns. A change that it misses can only have a resume refused.
 const SOURCES_PER_CHECKPOINT: usize = 1000;
+/// After a child that was not watched it looks at the others too, for at most so long.
+const SEARCH_AFTER_CHILD: Duration = Duration::from_secs(1);
 /// So many small inputs are searched for the names of variables, besides the scripts.
 const SEARCHED_INPUTS: usize = 1000;
 /// What tools keep for themselves. A name that ends in `*` stands for all that begin so.
-const OF_TOOLS: &str =
-    "__pycache__ .cache .local .git .hg .svn .ssh .nv .conda .Xauthority .lockclock-* .nfs*";
+const OF_TOOLS: &str = "__pycache__ .git .hg .svn .ssh .nv .conda .Xauthority .lockclock-* .nfs*";
+/// The folders that tools share with a user's data, and what is theirs in those.
+const SHARED_WITH_TOOLS: &str = ".cache .local";
+const OF_TOOLS_IN_SHARED: &str = "lockclock* state pip uv conda ccache fontconfig matplotlib numba \
+    Python* python* pytools pyopencl pycuda pocl mesa* nvidia torch_extensions";
 
 /// Where each of the names among the program's arguments leads, if it leads anywhere.
 type Targets = BTreeMap<PathBuf, PathBuf>;
@@ -72,6 +80,11 @@ pub fn gather(
     let own = Own::of(undo);
     let is_unseen = |it: &Record| matches!(it, Record::Irreversible(_) | Record::TooManyReadings(_));
     premises.has_unknown_inputs = earlier.has_unknown_inputs || undo.outstanding().any(is_unseen);
+    // What children have written is among no checkpoint's files.
+    premises.has_unknown_inputs |=
+        undo.outstanding().any(|it| matches!(it, Record::Childs(path, _) if may_be_input(path.as_ref())));
+    let has_new_child = undo.outstanding().any(is_unwatched_child);
+    premises.has_run_child = earlier.has_run_child || has_new_child;
     if setting.variable(TRUST_VARIABLE).is_some() {
         premises.has_unknown_inputs = true;
     } else {
@@ -85,8 +98,10 @@ pub fn gather(
         };
         gatherer.inherit();
         gatherer.add_readings(undo);
-        gatherer.drop_unsteady(manifest.cost.count as usize);
+        gatherer.drop_unsteady(manifest.cost.count as usize, has_new_child);
         gatherer.add_looks(undo);
+        premises.libraries = earlier.libraries.clone();
+        premises.libraries.extend(libraries(setting, undo));
     }
     let asked =
         undo.outstanding().filter_map(|it| if let Record::Asked(marks) = it { Some(marks) } else { None });
@@ -106,6 +121,23 @@ pub fn gather(
         premises.given.extend(super::given::versions(undo.records()));
     }
     premises
+}
+
+fn is_unwatched_child(record: &Record) -> bool {
+    matches!(record, Record::Irreversible(what) if what == RAN_A_CHILD)
+}
+
+/// The user's own, which the loader has mapped before any reading was recorded. The program and lockclock are compared elsewhere.
+fn libraries(setting: &Setting, undo: &UndoLog) -> Vec<(Place, [u8; 32])> {
+    let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]);
+    let program = program.ok().and_then(|it| it.canonicalize().ok());
+    let is_ours = |it: &Path| it.file_name().is_some_and(|name| is_listed("liblockclock*", name.as_bytes()));
+    let counts = |it: &Path| may_be_input(it) && !is_ours(it) && program.as_deref() != Some(it);
+    let library = |record: &Record| match record {
+        Record::Code(place, hash) if counts(place.path()) => Some((place.clone(), *hash)),
+        _ => None,
+    };
+    undo.records().filter_map(library).collect()
 }
 
 /// One member at one checkpoint.
@@ -141,6 +173,12 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
         self.premises.unsteady =
             self.earlier.unsteady.iter().filter(|it| (self.answers_for)(it)).cloned().collect();
         self.premises.has_more_sources = self.earlier.has_more_sources;
+        self.premises.after_child = self.earlier.after_child.clone();
+        for (place, then) in self.earlier.folders.iter().filter(|it| (self.answers_for)(it.0)) {
+            let is_here = place.disks.is_none_or(|it| it == self.disks);
+            let now = is_here.then(|| folders::mark(place.path())).flatten();
+            self.premises.folders.insert(place.clone(), now.unwrap_or(*then));
+        }
     }
 
     fn note_unsteady(&mut self, place: &Place) {
@@ -159,27 +197,47 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     /// For an input that no argument names.
     fn add_unnamed(&mut self, place: Place, version: Version, seen: &Seen) {
         let is_ours = (self.answers_for)(&place) || seen.disks == self.disks && !self.was_known(&place);
-        if !is_ours || !is_among_users_files(place.path()) {
+        if !is_ours || !may_be_input(place.path()) {
             return;
         }
         if self.premises.sources.len() < MAX_SOURCES || self.premises.sources.contains_key(&place) {
             self.add(place, version);
         } else {
-            (self.premises.has_more_sources, self.premises.has_unknown_inputs) = (true, true);
+            self.add_folder_of(&place);
+        }
+    }
+
+    fn add_folder_of(&mut self, place: &Place) {
+        self.premises.has_unknown_inputs = true;
+        let folder = Place { disks: place.disks, path: place.path().parent().unwrap_or(place.path()).into() };
+        if self.premises.folders.contains_key(&folder) {
+            return;
+        }
+        if self.premises.folders.len() >= MAX_FOLDERS {
+            self.premises.has_more_sources = true;
+        } else if let Some(mark) = folders::mark(folder.path()) {
+            self.premises.folders.insert(folder, mark);
         }
     }
 
     fn add_readings(&mut self, undo: &UndoLog) {
         let names = self.now.keys().flat_map(path::absolute);
         let named = BTreeSet::from_iter(names.chain(self.now.values().cloned()));
-        for Reading { place, links, target, version, seen, .. } in readings(undo.outstanding()) {
+        let mut follows_child = self.earlier.has_run_child;
+        for record in undo.outstanding() {
+            follows_child |= is_unwatched_child(record);
+            let Record::Read(Reading { place, links, target, version, seen, .. }) = record else { continue };
             let (at, target) =
                 (|path: &Path| Place { disks: place.disks, path: path.into() }, Path::new(target));
             if named.contains(target) || named.contains(place.path()) || is_own_module(target) {
-                self.add(at(target), *version);
+                let source = at(target);
+                if follows_child && !self.was_known(&source) && !self.premises.sources.contains_key(&source) {
+                    self.premises.after_child.insert(source.clone());
+                }
+                self.add(source, *version);
             } else if let Some(module) = module_of(target).filter(|it| is_own_module(it)) {
                 version_of(&module).into_iter().for_each(|version| self.add(at(&module), version));
-            } else if is_among_users_files(target) {
+            } else if may_be_input(target) {
                 self.add_unnamed(at(target), *version, seen);
                 // A link on the way may be turned.
                 if !links.is_empty() {
@@ -190,7 +248,8 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
     }
 
     /// Takes out the sources that no argument names and that have changed. One that an argument names follows a child's changes.
-    fn drop_unsteady(&mut self, turn: usize) {
+    fn drop_unsteady(&mut self, turn: usize, has_new_child: bool) {
+        let began = Instant::now();
         let mut sources = std::mem::take(&mut self.premises.sources);
         let (turns, mut index) = (sources.len().div_ceil(SOURCES_PER_CHECKPOINT), 0);
         sources.retain(|place, then| {
@@ -198,10 +257,19 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
             if self.is_named(place) {
                 if self.own.children.have_left(place.path()) {
                     *then = version_of(place.path()).unwrap_or(*then);
+                } else if has_new_child
+                    && self.premises.after_child.contains(place)
+                    && place.disks.is_none_or(|it| it == self.disks)
+                    && !fs::metadata(place.path()).is_ok_and(|it| is_untouched(&it, then))
+                {
+                    *then = version_of(place.path()).filter(|now| !may_be_same(then, now)).unwrap_or(*then);
                 }
-                return true;
+                // The job may have used it up.
+                return !(self.own.has_vacated(place.path()) && matches!(look(place.path()), Ok(None)));
             }
-            let is_due = index % turns == turn % turns || self.own.has_logged(place.path());
+            let is_due = index % turns == turn % turns
+                || self.own.has_logged(place.path())
+                || has_new_child && began.elapsed() < SEARCH_AFTER_CHILD;
             if is_due && has_changed(place.path(), then) {
                 self.note_unsteady(place);
                 return false;
@@ -265,14 +333,15 @@ fn has_changed(path: &Path, then: &Version) -> bool {
 /// For a job that is resumed: fails if what this member can see of them has changed.
 pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Result<(), String> {
     let remedy = format!("remove --data to start anew, or set {TRUST_VARIABLE}=1");
-    if let Some(name) = changed_source(term, setting, heritage) {
+    let in_folder = || folders::changed_file(term, setting, heritage);
+    if let Some(name) = changed_source(term, setting, heritage).or_else(in_folder) {
         return Err(format!(
             "{} has changed since the program read it, and the job would mix the old with the new; put that back, or {remedy}",
             name.display()
         ));
     } else if heritage.manifest.premises.has_more_sources {
         return Err(format!(
-            "the program has read over {MAX_SOURCES} files, too many to tell whether any has changed; {remedy}"
+            "the program has read files in over {MAX_FOLDERS} folders, too many to tell whether any has changed; {remedy}"
         ));
     }
     // At the job's start there is no old value.
@@ -336,10 +405,24 @@ fn is_named(path: &Path, premises: &Premises, now: &Targets) -> bool {
 }
 
 /// Whether it is neither installed nor among what tools keep for themselves. The working directory may lie among those.
+fn may_be_input(path: &Path) -> bool {
+    let is_tools_in_shared =
+        |(folder, name)| is_listed(SHARED_WITH_TOOLS, folder) && is_listed(OF_TOOLS_IN_SHARED, name);
+    !own_parts(path).any(|it| is_listed(OF_TOOLS, it))
+        && !own_parts(path).zip(own_parts(path).skip(1)).any(is_tools_in_shared)
+        && !is_pythons(path)
+        && !is_installed(path)
+}
+
+/// The same for a name that was only looked at. Any tool may look for what it has cached.
 pub(super) fn is_among_users_files(path: &Path) -> bool {
-    let is_tools = |part: &std::ffi::OsStr| is_listed(OF_TOOLS, part.as_bytes());
+    may_be_input(path) && !own_parts(path).any(|it| is_listed(SHARED_WITH_TOOLS, it))
+}
+
+/// Those that a path does not share with the working directory.
+fn own_parts(path: &Path) -> impl Iterator<Item = &[u8]> {
     let rest = FIRST_DIRECTORY.iter().flat_map(|it| it.ancestors()).find_map(|it| path.strip_prefix(it).ok());
-    !rest.unwrap_or(path).iter().any(is_tools) && !is_pythons(path) && !is_installed(path)
+    rest.unwrap_or(path).iter().map(OsStrExt::as_bytes)
 }
 
 /// Python reads `__pycache__/NAME.TAG.pyc` in place of `NAME.py`.
@@ -489,6 +572,15 @@ mod tests {
             "environ['SHOT_8']",
         ];
         assert_eq!(texts.map(|it| may_compute(it.as_bytes(), b"SHOT_7")), [true, true, true, false, false]);
+    }
+
+    #[test]
+    fn of_the_folders_that_tools_share_only_their_own_parts_are_no_inputs() {
+        let names = [".local/share/model", ".cache/sets/model", ".cache/matplotlib/fonts", ".git/index"];
+        assert_eq!(
+            names.map(|it| may_be_input(&Path::new("/home/her").join(it))),
+            [true, true, false, false]
+        );
     }
 
     #[test]
