@@ -18,10 +18,8 @@ use lockclock_protocol::restart::{
     CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares, Showing,
 };
 use rustix::fs::OFlags;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Seek, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, OnceLock};
