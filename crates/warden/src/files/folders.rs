@@ -4,10 +4,9 @@
 //! done while the job ran, as it may be natively. A later change to a neighbour that was never read can only have a resume refused.
 
 use super::own::Own;
-use super::premises::is_seen_by;
 use super::versions::stamp_of;
 use lockclock_launch::setting::Setting;
-use lockclock_protocol::restart::{Driver, Heritage, Place};
+use lockclock_protocol::restart::{Heritage, Place};
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -21,8 +20,12 @@ pub fn mark(folder: &Path) -> Option<Mark> {
     Some((fs::metadata(folder).ok()?.ino(), SystemTime::now()))
 }
 
-/// One that another has changed since the checkpoint, among those that this member sees.
-pub fn changed_file(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Option<PathBuf> {
+/// One that another has changed since the checkpoint, among those whose folder `is_seen` by this member.
+pub fn changed_file(
+    setting: &Setting,
+    heritage: &Heritage,
+    is_seen: impl Fn(&Place) -> bool,
+) -> Option<PathBuf> {
     let Heritage { manifest, undo } = heritage;
     if manifest.premises.folders.is_empty() {
         return None;
@@ -31,7 +34,7 @@ pub fn changed_file(term: &impl Driver, setting: &Setting, heritage: &Heritage) 
     let listed = manifest.files.keys().chain(manifest.premises.sources.keys()).map(Place::path);
     let listed = BTreeSet::from_iter(listed.chain(outputs.iter().map(|it| &**it)));
     let is_known = |it: &Path| listed.contains(it) || own.has_logged(it) || own.children.have_left(it);
-    let mut folders = manifest.premises.folders.iter().filter(|it| is_seen_by(term, it.0));
+    let mut folders = manifest.premises.folders.iter().filter(|it| is_seen(it.0));
     folders.find_map(|(place, mark)| changed_in(place.path(), *mark, is_known))
 }
 

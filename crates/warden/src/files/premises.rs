@@ -333,7 +333,7 @@ fn has_changed(path: &Path, then: &Version) -> bool {
 /// For a job that is resumed: fails if what this member can see of them has changed.
 pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Result<(), String> {
     let remedy = format!("remove --data to start anew, or set {TRUST_VARIABLE}=1");
-    let in_folder = || folders::changed_file(term, setting, heritage);
+    let in_folder = || folders::changed_file(setting, heritage, |it| is_seen_by(term, it));
     if let Some(name) = changed_source(term, setting, heritage).or_else(in_folder) {
         return Err(format!(
             "{} has changed since the program read it, and the job would mix the old with the new; put that back, or {remedy}",
