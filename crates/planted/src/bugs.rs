@@ -202,6 +202,10 @@ pub enum Bug {
     SavedBeforeBackup,
     /// A lazy grant names only one changed page of each block.
     ExtentForgetsAPage,
+    /// A lazy grant from the home neither brings nor names a page of the last release that is too large to bring.
+    GrantLeavesLastPageUnnamed,
+    /// The same for a token that is passed on.
+    TokenLeavesLastPageUnnamed,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A merge takes every byte that it is given, whatever the stamps say.

@@ -146,6 +146,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::FlushMissesPostedReleases,
     Bug::ForgottenBlockAwaited,
     Bug::GivenUpPagesForgotten,
+    Bug::GrantLeavesLastPageUnnamed,
+    Bug::TokenLeavesLastPageUnnamed,
     Bug::GrantOutlastsMonitorsLease,
     Bug::HalfStoredSectionFreed,
     Bug::HeardByOneAwaited,

@@ -1,6 +1,6 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
-use super::lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
+use super::lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch, smallest_within};
 use crate::Limits;
 use lockclock_memory::{Address, Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
@@ -104,7 +104,7 @@ impl LockState {
             && self.changes.len_since(clock) == self.changes.len()
     }
 
-    /// What changed after `since`: the bytes if they are few, else only where they are.
+    /// What changed after `since`: the bytes if they are few, else those of the last release's pages, and where the others are.
     pub(crate) fn lock_update(&self, since: Clock, limits: &Limits) -> LockUpdate {
         let mut lock_update =
             LockUpdate { since, saved: self.clock, clock: self.clock, ..LockUpdate::default() };
@@ -115,7 +115,12 @@ impl LockState {
         {
             lock_update.changes = changed().map(|(_, page)| (page, diff(page).since(since))).collect();
         } else {
-            lock_update.lazy = Extent::join(changed().map(|(clock, page)| Extent::of(page, clock)).collect());
+            let last = || changed().filter(|&(clock, _)| clock == self.clock);
+            let kept = smallest_within(last().map(|(_, page)| (diff(page).len_since(since), page)), room);
+            lock_update.changes = kept.iter().map(|&page| (page, diff(page).since(since))).collect();
+            planted::bug!(GrantLeavesLastPageUnnamed => let kept = Vec::from_iter(last().map(|(_, page)| page)));
+            let named = changed().filter(|(_, page)| kept.binary_search(page).is_err());
+            lock_update.lazy = Extent::join(named.map(|(clock, page)| Extent::of(page, clock)).collect());
         }
         lock_update
     }

@@ -20,6 +20,7 @@ mod halos;
 mod handovers;
 mod held_back;
 mod large;
+mod lazy_grants;
 mod loans;
 mod long_sections;
 mod meshes;
