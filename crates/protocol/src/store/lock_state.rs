@@ -1,6 +1,7 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
-use super::lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch, smallest_within};
+use super::LastPages;
+use super::lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 use crate::Limits;
 use lockclock_memory::{Address, Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub struct LockState {
     /// only one page, as for most locks, which then have no tree to miss the cache on.
     #[serde(skip)]
     recent: BTreeSet<(Clock, Page)>,
+    #[serde(skip)]
+    last_pages: LastPages,
 }
 
 impl LockState {
@@ -44,6 +47,7 @@ impl LockState {
 
     pub(super) fn save(&mut self, release_batch: &ReleaseBatch) {
         self.merge(&release_batch.changes);
+        self.last_pages.note(&release_batch.changes, release_batch.through);
         self.clock = self.clock.max(release_batch.through);
         self.section = release_batch.changes.len();
         if release_batch.nested {
@@ -104,7 +108,7 @@ impl LockState {
             && self.changes.len_since(clock) == self.changes.len()
     }
 
-    /// What changed after `since`: the bytes if they are few, else those of the last release's pages, and where the others are.
+    /// What changed after `since`: the bytes if they are few, else those of the pages that recur, and where the others are.
     pub(crate) fn lock_update(&self, since: Clock, limits: &Limits) -> LockUpdate {
         let mut lock_update =
             LockUpdate { since, saved: self.clock, clock: self.clock, ..LockUpdate::default() };
@@ -115,12 +119,17 @@ impl LockState {
         {
             lock_update.changes = changed().map(|(_, page)| (page, diff(page).since(since))).collect();
         } else {
-            let last = || changed().filter(|&(clock, _)| clock == self.clock);
-            let kept = smallest_within(last().map(|(_, page)| (diff(page).len_since(since), page)), room);
-            lock_update.changes = kept.iter().map(|&page| (page, diff(page).since(since))).collect();
-            planted::bug!(GrantLeavesLastPageUnnamed => let kept = Vec::from_iter(last().map(|(_, page)| page)));
-            let named = changed().filter(|(_, page)| kept.binary_search(page).is_err());
-            lock_update.lazy = Extent::join(named.map(|(clock, page)| Extent::of(page, clock)).collect());
+            let bytes = |page| self.changes.get(page).map_or(0, |diff| diff.len_since(since));
+            let (kept, mut named) = (self.last_pages.kept(bytes, room), Vec::new());
+            for (clock, page) in changed() {
+                if kept.binary_search(&page).is_ok() {
+                    lock_update.changes.absorb(page, diff(page).since(since));
+                } else {
+                    planted::bug!(GrantLeavesLastPageUnnamed if clock == self.clock => continue);
+                    named.push(Extent::of(page, clock));
+                }
+            }
+            lock_update.lazy = Extent::join(named);
         }
         lock_update
     }

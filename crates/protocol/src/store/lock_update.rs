@@ -1,5 +1,6 @@
 //! A lock's releases in bulk: a [`ReleaseBatch`] on its way to be saved, and [`LockUpdate`] on its way to an acquirer.
 
+use super::LastPages;
 use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
 
@@ -97,20 +98,19 @@ impl LockUpdate {
     }
 
     /// Names the pages of the saved changes instead of carrying them, if they are more than `limit` bytes. It keeps
-    /// [those of the last release](smallest_within).
-    pub(crate) fn lighten(&mut self, limit: usize) {
-        let (saved, clock) = (self.saved, self.clock);
+    /// those of the `last` pages that recur.
+    pub(crate) fn lighten(&mut self, limit: usize, last: &LastPages) {
+        let saved = self.saved;
         if self.changes.len() - self.changes.len_since(saved) <= limit {
             return;
         }
         let saved_bytes = |diff: &PageDiff| diff.len() - diff.len_since(saved);
-        let last = self.changes.iter().filter(|(_, diff)| diff.clock() == clock);
-        let kept = smallest_within(last.map(|(page, diff)| (saved_bytes(diff), page)), limit);
+        let kept = last.kept(|page| self.changes.get(page).map_or(0, saved_bytes), limit);
         let mut named = std::mem::take(&mut self.lazy);
         for (page, mut diff) in std::mem::take(&mut self.changes) {
             if kept.binary_search(&page).is_err() && saved_bytes(&diff) > 0 {
                 let extent = Some(Extent::of(page, diff.clock().min(saved)));
-                planted::bug!(TokenLeavesLastPageUnnamed => let extent = extent.filter(|_| diff.clock() < clock));
+                planted::bug!(TokenLeavesLastPageUnnamed => let extent = extent.filter(|_| diff.clock() < self.clock));
                 named.extend(extent);
                 diff.forget_through(saved);
             }
@@ -118,22 +118,6 @@ impl LockUpdate {
         }
         self.lazy = Extent::join(named);
     }
-}
-
-/// Those of the last release's pages whose bytes a lazy grant still brings, in order. Each is given with their number.
-///
-/// What every section changes, such as a count or the head of a list, is among those pages, and is usually the smallest.
-/// To read it from the home would hold the next section up before it even knew which other page it wanted.
-pub(super) fn smallest_within(pages: impl Iterator<Item = (usize, Page)>, mut room: usize) -> Vec<Page> {
-    let mut pages = Vec::from_iter(pages.filter(|&(bytes, _)| bytes <= room));
-    pages.sort_unstable();
-    let fitting = pages.into_iter().map_while(|(bytes, page)| {
-        room = room.checked_sub(bytes)?;
-        Some(page)
-    });
-    let mut kept = Vec::from_iter(fitting);
-    kept.sort_unstable();
-    kept
 }
 
 #[cfg(test)]

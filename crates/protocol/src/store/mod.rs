@@ -3,11 +3,13 @@
 //! Locks and blocks merge in any order, so a new copy can take pieces while the log goes on.
 
 mod home_block;
+mod last_pages;
 mod lock_state;
 mod lock_update;
 mod op;
 
 pub(crate) use home_block::{BYGONE, HomeBlock};
+pub(crate) use last_pages::LastPages;
 pub(crate) use lock_state::LockState;
 pub use lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 pub use op::{Op, PageWrite, Seq, Source};
