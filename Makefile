@@ -126,7 +126,8 @@ advisories:
 
 # Ordinary threads programs that stand for solvers. They run natively too.
 YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes)
-yardsticks: $(YARDSTICKS)
+LOCK_YARDSTICKS := build/habits
+yardsticks: $(YARDSTICKS) $(LOCK_YARDSTICKS)
 
 # What benchmarks/compare.py runs. It names the packages that these need.
 comparisons: all $(addprefix build/,sweep rtm rtm_threads threads_records wire_floor redis_records mpi_records mpi_wave)
@@ -148,7 +149,8 @@ build/rtm_openmp: examples/rtm_openmp.c $(wildcard examples/rtm/*.h) | quick-pro
 build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | quick-product build
 	$(MARKED_CC) $(CFLAGS) -pthread -o $@ $< -lm
 
-$(YARDSTICKS) build/cliffs: build/%: benchmarks/%.c benchmarks/common.h | quick-product build
+$(LOCK_YARDSTICKS): benchmarks/sections.h
+$(YARDSTICKS) $(LOCK_YARDSTICKS) build/cliffs: build/%: benchmarks/%.c benchmarks/common.h | quick-product build
 	$(MARKED_CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 # The same for OpenMP.

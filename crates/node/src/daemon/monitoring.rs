@@ -216,11 +216,21 @@ impl Daemon<'_> {
 }
 
 /// The numeric fields of a struct, so that a new counter reaches the report without being listed here.
+/// Those of an inner struct follow its name.
 fn by_name(counters: &impl serde::Serialize) -> BTreeMap<String, u64> {
     let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(counters) else {
         return BTreeMap::new();
     };
-    fields.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
+    let mut counts = BTreeMap::new();
+    for (name, value) in fields {
+        match value.as_u64() {
+            Some(count) => _ = counts.insert(name, count),
+            None => {
+                counts.extend(by_name(&value).into_iter().map(|(part, it)| (format!("{name}_{part}"), it)))
+            }
+        }
+    }
+    counts
 }
 
 fn resident_bytes() -> Option<u64> {

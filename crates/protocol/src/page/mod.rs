@@ -8,4 +8,4 @@ pub(crate) mod home;
 mod user;
 pub(crate) mod write_back;
 
-pub(crate) use user::{ENTRIES_SHARE, Fault, Need, Occasion, PageUser, Publisher, Stamped};
+pub(crate) use user::{ENTRIES_SHARE, Fault, Miss, MissCause, Need, Occasion, PageUser, Publisher, Stamped};

@@ -103,6 +103,8 @@ pub(crate) enum Sequel {
 #[derive(Default)]
 pub(crate) struct Client {
     pub task: Task,
+    /// That task's wait has been [counted](super::section_waits).
+    pub has_waited: bool,
     pub waiter: Waiter,
     /// It wants to [adjourn](super::adjournments) its wait at a barrier.
     pub is_adjourning: bool,

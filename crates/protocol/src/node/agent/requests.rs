@@ -63,6 +63,7 @@ impl Agent {
 
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.of(worker);
+        client.has_waited = false;
         match request {
             Request::Fetch { address, access, takes_window } => {
                 cx.counters.faults += 1;

@@ -12,7 +12,7 @@ use super::home::Home;
 use super::news::NewsCounts;
 use super::post::Post;
 use crate::context::{Context, Event, Races};
-pub use crate::context::{Counters, TICK};
+pub use crate::context::{Counters, SectionWaits, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::{Ask, Roster};
 use crate::replication::{Data, Startup};

@@ -33,13 +33,17 @@ impl State {
 }
 
 /// The pages in each state. Every page is in exactly one.
-pub(super) struct States([PageSet; 6]);
+pub(super) struct States {
+    sets: [PageSet; 6],
+    /// The pages of which the node has had a copy.
+    met: PageSet,
+}
 
 impl Default for States {
     fn default() -> Self {
         let mut sets = [PageSet::NONE; 6];
         sets[State::Absent as usize] = PageSet::ALL;
-        Self(sets)
+        Self { sets, met: PageSet::NONE }
     }
 }
 
@@ -48,9 +52,16 @@ impl States {
     pub fn change(&mut self, pages: PageSet, from: State, to: State) -> PageSet {
         assert!(from.may_become(to), "a page cannot go from {from:?} to {to:?}");
         let pages = pages & self[from];
-        self.0[from as usize] &= !pages;
-        self.0[to as usize] |= pages;
+        self.sets[from as usize] &= !pages;
+        self.sets[to as usize] |= pages;
+        if !matches!(to, State::Absent | State::Fetching) {
+            self.met |= pages;
+        }
         pages
+    }
+
+    pub fn met(&self) -> PageSet {
+        self.met
     }
 }
 
@@ -58,6 +69,6 @@ impl std::ops::Index<State> for States {
     type Output = PageSet;
 
     fn index(&self, state: State) -> &PageSet {
-        &self.0[state as usize]
+        &self.sets[state as usize]
     }
 }
