@@ -206,6 +206,10 @@ pub enum Bug {
     GrantLeavesLastPageUnnamed,
     /// The same for a token that is passed on.
     TokenLeavesLastPageUnnamed,
+    /// A token that has overtaken its catch-up is used at once.
+    EarlyTokenTaken,
+    /// A catch-up has releases that are logged and not yet saved.
+    CatchUpShowsUnsaved,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A merge takes every byte that it is given, whatever the stamps say.

@@ -7,6 +7,7 @@
 
 mod condvars;
 mod guesses;
+mod heavy;
 mod home;
 mod sections;
 mod token;

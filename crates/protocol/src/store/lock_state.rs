@@ -108,13 +108,17 @@ impl LockState {
             && self.changes.len_since(clock) == self.changes.len()
     }
 
-    /// What changed after `since`: the bytes if they are few, else those of the pages that recur, and where the others are.
-    pub(crate) fn lock_update(&self, since: Clock, limits: &Limits) -> LockUpdate {
+    /// The saved bytes that a grant usually brings, at most.
+    pub(crate) fn push_limit(&self, limits: &Limits) -> usize {
+        limits.push_limit(self.section)
+    }
+
+    /// What changed after `since`: the bytes if they fit into `room`, else those of the pages that recur, and where the others are.
+    pub(crate) fn lock_update(&self, since: Clock, room: usize) -> LockUpdate {
         let mut lock_update =
             LockUpdate { since, saved: self.clock, clock: self.clock, ..LockUpdate::default() };
         let changed = || self.changed_after(since);
         let diff = |page| self.changes.get(page).expect("recent pages have bytes");
-        let room = limits.push_limit(self.section);
         if changed().try_fold(room, |room, (_, page)| room.checked_sub(diff(page).len_since(since))).is_some()
         {
             lock_update.changes = changed().map(|(_, page)| (page, diff(page).since(since))).collect();

@@ -18,6 +18,8 @@ pub struct TokenRequest {
     pub visit: Visit,
     /// The clock through which the asker has the lock's bytes.
     pub known: Clock,
+    /// Its sections have waited for bytes that a lazy grant had left out, while others waited for the lock.
+    pub wants_bytes: bool,
 }
 
 /// A node whose workers want a lock only if it is free.
@@ -144,4 +146,6 @@ pub struct Successor {
     pub saved: Clock,
     /// The changes through this clock are in their pages, so the token need not carry or name them.
     pub written_back: Clock,
+    /// Some node in the queue wants the bytes, so the token brings far more of them than usual.
+    pub is_heavy: bool,
 }
