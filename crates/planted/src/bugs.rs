@@ -204,6 +204,10 @@ pub enum Bug {
     ExtentForgetsAPage,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
+    /// A node fetches nothing while it waits for a busy lock.
+    WaiterFetchesNothing,
+    /// The pages of such a lock that a write notice has voided are not fetched again at once.
+    VoidedPagesAwaitTheirFaults,
     /// A merge takes every byte that it is given, whatever the stamps say.
     StampIgnored,
     /// A sweep forgets a token that was used again after the write-back began.

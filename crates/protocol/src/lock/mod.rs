@@ -12,9 +12,11 @@ mod sections;
 mod token;
 mod tries;
 mod user;
+mod working_set;
 
 pub(crate) use condvars::{Conds, Waiter};
 pub(crate) use home::Locks;
 pub(crate) use token::NewBytes;
 pub use user::LockStatus;
 pub(crate) use user::{Grant, LockUser};
+pub(crate) use working_set::Wanted;

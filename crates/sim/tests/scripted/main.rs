@@ -51,3 +51,4 @@ mod undo_log;
 mod waiters;
 mod windows;
 mod witnesses;
+mod working_sets;
