@@ -16,7 +16,7 @@ impl Agent {
     ) -> Option<Done> {
         let miss = matches!(fault.need, Need::InSection(_)).then(|| self.pages.miss(fault.page()));
         let done = self.pages.fault(worker, fault, cx);
-        if let (Some(Miss { cause, is_unasked }), None) = (miss, &done)
+        if let (Some(miss @ Miss { cause, is_unasked }), None) = (miss, &done)
             && (self.begins_wait(worker) || is_unasked)
         {
             let waits = self.waits_of(worker, cx);
@@ -26,6 +26,7 @@ impl Agent {
                 MissCause::Stale => &mut waits.stale,
                 MissCause::Other => &mut waits.other,
             } += 1;
+            self.fetch_with(worker, fault.page(), miss, cx);
         }
         done
     }
