@@ -208,8 +208,6 @@ pub enum Bug {
     TokenLeavesLastPageUnnamed,
     /// A token that has overtaken its catch-up is used at once.
     EarlyTokenTaken,
-    /// A catch-up has releases that are logged and not yet saved.
-    CatchUpShowsUnsaved,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A node fetches nothing while it waits for a busy lock.

@@ -146,6 +146,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::FlushMissesPostedReleases,
     Bug::ForgottenBlockAwaited,
     Bug::GivenUpPagesForgotten,
+    Bug::EarlyTokenTaken,
     Bug::GrantLeavesLastPageUnnamed,
     Bug::TokenLeavesLastPageUnnamed,
     Bug::GrantOutlastsMonitorsLease,

@@ -1,8 +1,8 @@
 //! Which of a lock's bytes come with its token, when they are far more than a section changes.
 
-use crate::story::{Story, after};
+use crate::story::{Errand, Story, after};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::LockId;
+use lockclock_protocol::{Epoch, LockId};
 use lockclock_sim::program::Thread;
 
 const PAGES: u64 = 24;
@@ -37,6 +37,10 @@ impl Ring {
 
     async fn append(self, t: &Thread) {
         t.lock(self.lock).await;
+        self.append_and_unlock(t).await;
+    }
+
+    async fn append_and_unlock(self, t: &Thread) {
         let serial = t.get(self.count).await;
         t.store(self.entry(serial), &[1 + serial as u8; ENTRY_BYTES]).await;
         t.set(self.count, serial + 1).await;
@@ -75,4 +79,89 @@ pub fn so_does_a_token_that_is_passed_on() {
     story.settle();
     story.does(1, async move |t| t.lock(ring.lock).await);
     ring.check_after_eight(&mut story);
+}
+
+/// Machines 0 and 2 have the first two places in the queue, and worker 1 has not had the last 12 entries. If it `has_waited`, two of
+/// its sections have read old entries while another node waited. Gives the errand of worker 2, which appends one.
+fn queue_of_two(has_waited: bool) -> (Story, Ring, Errand<()>) {
+    let mut story = Story::under_entry(7, 7);
+    let ring = Ring::new(&mut story, 3);
+    let append_twelve = |story: &mut Story| {
+        (0..12).for_each(|_| story.does(0, async move |t| ring.append(&t).await));
+        story.settle();
+    };
+    for round in 0..2 {
+        append_twelve(&mut story);
+        story.does(1, async move |t| t.lock(ring.lock).await);
+        let other = story.blocks(2, async move |t| ring.append(&t).await);
+        story.gets(1, if has_waited { ring.entry(13 * round + 4) } else { ring.count });
+        story.does(1, async move |t| t.unlock(ring.lock).await);
+        story.finishes(other);
+    }
+    append_twelve(&mut story);
+    story.does(0, async move |t| t.lock(ring.lock).await);
+    let second = story.blocks(2, async move |t| ring.append(&t).await);
+    (story, ring, second)
+}
+
+/// Worker 1 asks for the lock, and both places before it append an entry. `meanwhile` is called when the token has left them.
+/// Gives how often it then waits, to read every entry since its last section.
+fn waits_in_third_place(has_waited: bool, is_cut: bool, meanwhile: impl FnOnce(&mut Story)) -> u64 {
+    let (mut story, ring, second) = queue_of_two(has_waited);
+    if is_cut {
+        story.cut(3, 1);
+    }
+    let third = story.blocks(1, async move |t| t.lock(ring.lock).await);
+    story.does(0, async move |t| ring.append_and_unlock(&t).await);
+    story.finishes(second);
+    story.settle();
+    assert_eq!(story.is_done(&third), !is_cut, "it went on without its catch-up");
+    meanwhile(&mut story);
+    story.finishes(third);
+    let waits = |story: &Story| story.total(|it| it.awaited_waits.gap + it.quiet_waits.gap);
+    let before = waits(&story);
+    assert_eq!(story.gets(1, ring.count), 40);
+    (26..40).for_each(|serial| assert_eq!(story.gets(1, ring.entry(serial)) as u8, 1 + serial as u8));
+    waits(&story) - before
+}
+
+#[test]
+fn a_node_that_has_waited_for_bytes_is_sent_them_while_it_is_in_line() {
+    assert_eq!(waits_in_third_place(true, false, |_| {}), 0);
+}
+
+#[test]
+fn and_no_other_is() {
+    let (mut story, ring, _) = queue_of_two(false);
+    let before = story.total(|it| it.received_bytes);
+    story.blocks(1, async move |t| t.lock(ring.lock).await);
+    assert!(story.total(|it| it.received_bytes) < before + ENTRY_BYTES as u64);
+}
+
+#[test]
+pub fn a_token_that_overtakes_its_catch_up_waits_for_it() {
+    assert_eq!(waits_in_third_place(true, true, |story| story.world.mend()), 0);
+}
+
+#[test]
+fn and_both_may_be_lost_with_their_epoch() {
+    for machine in [0, 2, 3, 6] {
+        waits_in_third_place(true, true, |story| {
+            story.crash(machine);
+            story.until("a new epoch begins", |world| world.epoch() > Epoch::FIRST);
+            story.world.mend();
+        });
+    }
+}
+
+#[test]
+fn a_catch_up_outlasts_a_token_that_is_lost() {
+    let (mut story, ring, second) = queue_of_two(true);
+    let third = story.blocks(1, async move |t| ring.append(&t).await);
+    story.crash(0);
+    story.finishes(second);
+    story.finishes(third);
+    story.does(1, async move |t| t.lock(ring.lock).await);
+    assert_eq!(story.gets(1, ring.count), 40);
+    (26..40).for_each(|serial| assert_eq!(story.gets(1, ring.entry(serial)) as u8, 1 + serial as u8));
 }

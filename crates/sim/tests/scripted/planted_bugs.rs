@@ -59,6 +59,7 @@ catches! {
     never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
     unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
+    early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",

@@ -42,7 +42,8 @@ impl LockUser {
 
     /// A worker waits for a page. Gives those of its locks that others wait for.
     pub fn note_wait(&mut self, worker: WorkerId, page: Page) -> SmallVec<[LockId; 2]> {
-        let awaited: SmallVec<_> = self.innermost(worker).filter(|it| !self.tokens[it].is_unwanted()).collect();
+        let awaited: SmallVec<_> =
+            self.innermost(worker).filter(|it| !self.tokens[it].is_unwanted()).collect();
         for &lock in &awaited {
             self.begin_working_set(lock);
             self.working_set(lock).expect("it has been begun").note_wait(page);

@@ -29,7 +29,8 @@ impl PageUser {
     /// The same for pages that sections are about to write. Their owners give them up.
     pub fn bring_to_write(&mut self, pages: Range<Page>, cx: &mut Context) {
         if self.may_guess(cx) {
-            Block::covering(pages).for_each(|(block, pages)| self.request(block, pages, PageSet::NONE, false, cx));
+            Block::covering(pages)
+                .for_each(|(block, pages)| self.request(block, pages, PageSet::NONE, false, cx));
         }
     }
 
