@@ -138,6 +138,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DebtsDieWithTheirNode,
     Bug::DeclinedPageOfferedAgain,
     Bug::DoublePassCountedTwice,
+    Bug::VoidedPagesAwaitTheirFaults,
+    Bug::WaiterFetchesNothing,
     Bug::EpochOpensTheGate,
     Bug::EveryOverwriteRaces,
     Bug::EverybodyStandsIn,

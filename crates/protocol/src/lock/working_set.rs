@@ -15,6 +15,8 @@ const MOST_PAGES: usize = 4096;
 const MOST_BLOCKS: usize = 256;
 /// So many pages count as recent at most.
 const RECENT_PAGES: usize = 256;
+/// A set of so few costs little to fetch, whatever its locality turns out to be.
+const FEW_PAGES: usize = 48;
 /// A section that keeps to recent pages adds one to the locality, and any other takes two off.
 const LEAST_LOCALITY: u8 = 3;
 const MOST_LOCALITY: u8 = 16;
@@ -34,8 +36,9 @@ pub(super) struct WorkingSet {
     pages: PageMap,
     /// The latest of the former.
     recent: PageMap,
-    /// Those that the last section here changed.
+    /// Those that the last section here changed, if there has been one.
     latest: PageMap,
+    has_section: bool,
     /// Where sections will append next, and whether that has moved since it was fetched.
     frontier: Option<Range<Page>>,
     has_moved: bool,
@@ -59,7 +62,7 @@ pub(crate) struct Wanted {
 
 impl WorkingSet {
     fn is_local(&self) -> bool {
-        self.locality >= LEAST_LOCALITY
+        self.locality >= LEAST_LOCALITY || self.pages.len() <= FEW_PAGES
     }
 
     /// Whether sections here use pages that other nodes changed many sections ago.
@@ -110,6 +113,7 @@ impl WorkingSet {
 
     /// A section here has made these changes.
     pub fn note_section(&mut self, changes: &Changes) {
+        self.has_section = true;
         let is_local = match changes.page_count() {
             0 => self.pages.len() <= RECENT_PAGES,
             1..=RECENT_PAGES => changes.pages().all(|page| self.recent.contains(page)),
@@ -126,7 +130,8 @@ impl WorkingSet {
     /// A section here waits for this page, and others wait for that section.
     pub fn note_wait(&mut self, page: Page) {
         let is_at_frontier = self.frontier.as_ref().is_some_and(|it| it.contains(&page));
-        if self.is_local() && self.pages.contains(page) && !self.latest.contains(page) && !is_at_frontier {
+        let is_old = self.pages.contains(page) && !self.latest.contains(page) && !is_at_frontier;
+        if is_old && self.has_section && self.is_local() {
             self.wide_trust = TRUSTED_VISITS;
         }
         (self.trust, self.is_used) = (TRUSTED_VISITS, true);

@@ -48,6 +48,7 @@ use crate::tries::*;
 use crate::undo_log::*;
 use crate::windows::*;
 use crate::witnesses::*;
+use crate::working_sets::*;
 
 catches! {
     freed_stores: UnlockOutrunsFreedStores by stores_to_a_freed_block_do_not_race_with_its_next_life saying "the program has none",
@@ -57,6 +58,8 @@ catches! {
     later_write: LaterWriteNotHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "wrong byte",
     never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
+    idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
+    voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
