@@ -202,6 +202,10 @@ pub enum Bug {
     SavedBeforeBackup,
     /// A lazy grant names only one changed page of each block.
     ExtentForgetsAPage,
+    /// A lazy grant from the home neither brings nor names a page of the last release that is too large to bring.
+    GrantLeavesLastPageUnnamed,
+    /// The same for a token that is passed on.
+    TokenLeavesLastPageUnnamed,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A node fetches nothing while it waits for a busy lock.

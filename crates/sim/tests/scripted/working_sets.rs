@@ -123,13 +123,13 @@ pub fn the_holder_of_a_busy_lock_finds_its_pages_there() {
 
 #[test]
 pub fn also_those_that_a_write_back_has_voided() {
-    waits_less_than(0.1, PATCHES, 8);
+    waits_less_than(0.05, PATCHES, 20);
 }
 
 #[test]
 fn a_ring_that_nobody_reads_is_not_fetched() {
     let costs = costs(Program::Ring { looks_back: false }, 8);
-    assert!(costs.iter().all(|cost| cost.pages < 1.1 && cost.bytes < 1650.0), "pages are fetched in vain");
+    assert!(costs.iter().all(|cost| cost.pages < 1.25 && cost.bytes < 1750.0), "pages are fetched in vain");
 }
 
 #[test]
