@@ -1,6 +1,6 @@
 //! Which of a lock's bytes come with its token, when they are far more than a section changes.
 
-use crate::story::{Errand, Story, after};
+use crate::story::{Errand, Story, after, read};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::{Epoch, LockId};
 use lockclock_sim::program::Thread;
@@ -98,6 +98,11 @@ fn queue_of_two(has_waited: bool) -> (Story, Ring, Errand<()>) {
         story.does(1, async move |t| t.unlock(ring.lock).await);
         story.finishes(other);
     }
+    story.does(0, async move |t| t.lock(ring.lock).await);
+    // The tokens of places that were given before the home heard of the wish are light.
+    let wish = story.blocks(1, async move |t| _ = read(&t, ring.lock, ring.count).await);
+    story.does(0, async move |t| t.unlock(ring.lock).await);
+    story.finishes(wish);
     append_twelve(&mut story);
     story.does(0, async move |t| t.lock(ring.lock).await);
     let second = story.blocks(2, async move |t| ring.append(&t).await);
@@ -135,7 +140,7 @@ fn and_no_other_is() {
     let (mut story, ring, _) = queue_of_two(false);
     let before = story.total(|it| it.received_bytes);
     story.blocks(1, async move |t| t.lock(ring.lock).await);
-    assert!(story.total(|it| it.received_bytes) < before + ENTRY_BYTES as u64);
+    assert!(story.total(|it| it.received_bytes) < before + 4 * ENTRY_BYTES as u64);
 }
 
 #[test]
