@@ -126,7 +126,7 @@ advisories:
 
 # Ordinary threads programs that stand for solvers. They run natively too.
 YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes)
-LOCK_YARDSTICKS := build/habits
+LOCK_YARDSTICKS := build/habits build/chores
 yardsticks: $(YARDSTICKS) $(LOCK_YARDSTICKS)
 
 # What benchmarks/compare.py runs. It names the packages that these need.

@@ -23,6 +23,9 @@ BENCHMARKS = {
     "rain": ("habits", 4, "--work 1 --basins 300"),
     "tape": ("habits", 8, "--work 2"),
     "stock": ("habits", 4, "--work 3"),
+    "tiles": ("chores", 4, "--work 1 --tiles 300"),
+    "mail": ("chores", 8, "--work 2"),
+    "bank": ("chores", 4, "--work 3"),
 }
 CAUSES = ["gap", "first_use", "stale", "other"]
 
@@ -46,10 +49,11 @@ def run(name: str, options: argparse.Namespace, others: list[str], folder: Path)
 
 
 def describe_waits(counters: Json, kind: str, sections: int) -> str:
-    each = {cause: counters[f"{kind}_waits_{cause}"] / max(sections, 1) for cause in [*CAUSES, "release"]}
+    each = {cause: counters[f"{kind}_waits_{cause}"] / max(sections, 1) for cause in [*CAUSES, "release", "call"]}
     causes = ", ".join(f"{cause} {each[cause]:.3f}" for cause in CAUSES)
     pages = sum(each[cause] for cause in CAUSES)
-    return f"{sections} {kind}: {pages:.3f} waits for pages ({causes}), {each['release']:.3f} at the unlock"
+    others = f"{each['release']:.3f} at the unlock, {each['call']:.3f} calls to other threads"
+    return f"{sections} {kind}: {pages:.3f} waits for pages ({causes}), {others}"
 
 
 def describe(printed: Json, report: Json) -> list[str]:
