@@ -36,6 +36,8 @@ mod output_file;
 mod rebuilt;
 #[path = "threads/refused_calls.rs"]
 mod refused_calls;
+#[path = "threads/section_calls.rs"]
+mod section_calls;
 #[path = "threads/signals.rs"]
 mod signals;
 #[path = "threads/stacks.rs"]

@@ -3,7 +3,7 @@
 //! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
 //! give that up, so no service needs to know of another.
 
-use crate::base::{outer_sections, single_thread, stack};
+use crate::base::{clock, outer_sections, single_thread, stack};
 use crate::remote::{coherence, descriptors, sleepers};
 use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::synchronisation::Duties;
@@ -37,6 +37,7 @@ pub const ALL: Duties = Duties {
 };
 
 pub fn before(call: &Call) {
+    clock::before(call);
     atomics::finish();
     mappings::routine::before(call);
     hand_over(call);

@@ -12,14 +12,19 @@
 //! 3. A file carries no reading. So nodes also pass on that a thread has had [news](note_news) from outside, and a thread that comes after
 //!    such news asks `main` before its next reading. By the first rule, the answer is later than any reading before the news.
 //!
+//! None of that needs a measurement to be recent. So a thread that holds a lock, for which hundreds may be waiting, puts off
+//! one that is merely due. It measures [before its next lock](before) instead.
+//!
 //! The kernel's other clocks that count from its boot are all read as this one.
 
-use super::context::{MAIN, Solo, in_program, is_rank, me};
+use super::commons::{self, is_in_programs_section};
+use super::context::{Flag, MAIN, Solo, in_program, is_rank, me};
 use super::system_call::SystemCall;
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime;
 use lockclock_memory::ClockWords;
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::Call;
 use lockclock_sys::clock::{self, lead_of, moved_by};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -30,6 +35,8 @@ use std::time::Duration;
 
 /// How long a measurement holds.
 const TRUSTED_FOR: Duration = Duration::from_secs(10);
+/// The same in a section. By then the allowance for drift is about a round trip.
+const TRUSTED_IN_SECTIONS_FOR: Duration = Duration::from_secs(30);
 /// Clocks that nothing keeps in step drift apart by up to one part in so many.
 const DRIFT: u32 = 10_000;
 /// Each bounds the lead by its round trip, and the first is often slow.
@@ -43,6 +50,8 @@ static LEAD: AtomicI64 = AtomicI64::new(0);
 /// This thread's latest reading, in nanoseconds. Its node's begins anew at a restart.
 static LATEST: AtomicU64 = AtomicU64::new(0);
 static SETTING: Solo<Setting> = Solo::new();
+/// Whether this thread has needed the lead since it last measured before a lock.
+static IS_IN_USE: Flag = Flag::new();
 
 /// How a thread has come by its [`LEAD`].
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -58,16 +67,21 @@ enum Source {
 #[derive(Default)]
 struct Setting {
     source: Source,
-    /// Until when it holds, and after how many moves of this process it was made.
-    trusted_until: Duration,
-    moves: u32,
+    /// When it was made, and after how many moves of this process.
+    made: Option<(Duration, u32)>,
+    /// It rests on all its samples. A section takes only one.
+    is_thorough: bool,
     /// The node's count of news when this thread last asked `main`.
     news: u64,
 }
 
 impl Setting {
+    fn is_older_than(&self, age: Duration) -> bool {
+        self.made.is_none_or(|(at, moves)| clock::now() >= at + age || moves != clock::moves())
+    }
+
     fn is_due(&self) -> bool {
-        clock::now() >= self.trusted_until || self.moves != clock::moves()
+        !self.is_thorough || self.is_older_than(TRUSTED_FOR)
     }
 
     /// Sets the clock back by what it may have gained since the last time, and gives that.
@@ -124,9 +138,8 @@ pub fn now() -> timespec {
     if !in_program() || !runtime::joined() {
         return to_timespec(clock::now().max(Duration::from_nanos(LATEST.load(Relaxed))));
     }
-    measure_if(|setting, news| {
-        setting.is_due() || matches!(setting.source, Source::Measured(_)) && setting.news != news
-    });
+    measure_if_needed(true);
+    IS_IN_USE.set(true);
     to_timespec(Duration::from_nanos(runtime::with_clock_words(|words| SETTING.with(|it| read(it, words)))))
 }
 
@@ -156,39 +169,59 @@ pub fn on_own_clock(moment: Duration) -> Duration {
     if !in_program() {
         return moment;
     }
-    measure_if(|setting, _| setting.is_due());
+    measure_if_needed(false);
+    IS_IN_USE.set(true);
     SETTING.with(|setting| {
         let own = moved_by(moment, -LEAD.load(Relaxed));
         // A handler that reads the clock meanwhile sets it back.
         let Source::Measured(until) = setting.source else { return own };
-        own.saturating_add(own.saturating_sub(until).min(TRUSTED_FOR) / DRIFT)
+        own.saturating_add(own.saturating_sub(until).min(TRUSTED_IN_SECTIONS_FOR) / DRIFT)
     })
 }
 
-/// `is_needed` is also given the node's count of news.
-fn measure_if(is_needed: impl FnOnce(&Setting, u64) -> bool) {
-    let count = |words: &ClockWords| words.news_here.load(SeqCst) + words.news_elsewhere.load(SeqCst);
-    let check =
-        |words: &ClockWords| Some(count(words)).filter(|&news| SETTING.with(|it| is_needed(it, news)));
-    if me() != MAIN
-        && runtime::joined()
-        && let Some(news) = runtime::with_clock_words(check)
+/// To be told of each call that the program's synchronisation makes.
+pub fn before(call: &Call) {
+    if matches!(*call, Call::Lock(lock) if commons::is_programs(lock))
+        && IS_IN_USE.get()
+        && me() != MAIN
+        && runtime::privately(|| SETTING.with(|it| it.is_due()))
+        && !is_in_programs_section()
     {
-        runtime::holding_handlers(|| measure(news));
+        IS_IN_USE.set(false);
+        measure_if_needed(false);
     }
 }
 
-fn measure(news: u64) {
+/// Only a reading `heeds_news`.
+fn measure_if_needed(heeds_news: bool) {
+    if me() == MAIN || !runtime::joined() {
+        return;
+    }
+    let (news, is_due, is_urgent) = runtime::with_clock_words(|words| {
+        let news = words.news_here.load(SeqCst) + words.news_elsewhere.load(SeqCst);
+        SETTING.with(|it| {
+            let has_news = heeds_news && matches!(it.source, Source::Measured(_)) && it.news != news;
+            let is_due = it.is_due();
+            (news, is_due, has_news || is_due && it.is_older_than(TRUSTED_IN_SECTIONS_FOR))
+        })
+    });
+    let is_thorough = is_due && !is_in_programs_section();
+    if is_thorough || is_urgent {
+        runtime::holding_handlers(|| measure(news, is_thorough));
+    }
+}
+
+fn measure(news: u64, is_thorough: bool) {
     let ask = |worker| ASK.get().and_then(|ask| ask(worker));
-    let (is_due, has_moved) = SETTING.with(|setting| {
-        let was = (setting.is_due(), setting.moves != clock::moves());
-        (setting.trusted_until, setting.moves) = (clock::now() + TRUSTED_FOR, clock::moves());
+    let has_moved = SETTING.with(|setting| {
+        setting.is_thorough = is_thorough || !setting.is_due();
         setting.news = news;
-        was
+        let former = setting.made.replace((clock::now(), clock::moves()));
+        former.is_some_and(|(_, moves)| moves != clock::moves())
     });
     let Some(own) = ask(me()) else { return };
     let (mut least, mut most, mut exact) = (i64::MIN, i64::MAX, None);
-    for _ in 0..if is_due { SAMPLES } else { 1 } {
+    for _ in 0..if is_thorough { SAMPLES } else { 1 } {
         let asked = clock::now();
         let Some(mains) = ask(MAIN) else { return };
         least = least.max(lead_of(mains.reading, clock::now()));

@@ -4,6 +4,7 @@ use super::Agent;
 use crate::WorkerId;
 use crate::context::{Context, SectionWaits};
 use crate::page::{Fault, Miss, MissCause, Need};
+use crate::wire::Mail;
 use crate::wire::request::Done;
 
 impl Agent {
@@ -33,6 +34,12 @@ impl Agent {
     pub(super) fn count_release_wait(&mut self, worker: WorkerId, cx: &mut Context) {
         if self.begins_wait(worker) {
             self.waits_of(worker, cx).release += 1;
+        }
+    }
+
+    pub fn count_call(&mut self, worker: WorkerId, mail: &Mail, cx: &mut Context) {
+        if matches!(mail, Mail::Request(_)) && self.locks.holds_any(worker) {
+            self.waits_of(worker, cx).call += 1;
         }
     }
 

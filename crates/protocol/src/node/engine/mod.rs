@@ -112,7 +112,10 @@ impl Engine {
         if !self.halted {
             self.cx.hops.handle_request(worker);
             match request {
-                Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
+                Request::Mail(to, mail) => {
+                    self.agent.count_call(worker, &mail, &mut self.cx);
+                    self.post.send(worker, to, mail, &mut self.cx)
+                }
                 Request::Interrupt(kind) => self.agent.ordering.interrupt(worker, kind, &mut self.cx),
                 Request::Cede => self.agent.ordering.cede(worker, &mut self.cx),
                 Request::Label(label) if request.is_in_range() => self.cx.races.label(label),
