@@ -198,11 +198,13 @@ fn program(worker: WorkerId, step: u64) -> Request {
             address: address(step % 3),
             access: Access::Read,
             takes_window: step.is_multiple_of(2),
+            operand: None,
         },
         7 | 11 => Request::Fetch {
             address: address(step % 3),
             access: Access::Write,
             takes_window: step.is_multiple_of(2),
+            operand: None,
         },
         2 => release(lock, written(step % 3)),
         3 => acquire(other, true),

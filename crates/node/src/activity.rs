@@ -91,6 +91,7 @@ impl Activity {
             | Request::Sift(..)
             | Request::Rewrite { .. }
             | Request::Overwrite(..)
+            | Request::StoredInCells(_)
             | Request::Discard(_)
             | Request::Exclusive(_)
             | Request::Sit

@@ -208,6 +208,22 @@ pub enum Bug {
     TokenLeavesLastPageUnnamed,
     /// A token that has overtaken its catch-up is used at once.
     EarlyTokenTaken,
+    /// A cell that is wanted under another lock is bound to that one, with no breach.
+    CellGoesToAnotherLock,
+    /// A cell is used where any one token of its lockset is.
+    OneTokenOpensACell,
+    /// A store to a cell counts as bound if any one lock of its lockset is held.
+    OneLockCarriesACell,
+    /// A section's store to a cell that has no lock counts as bound.
+    UnlockedCellTakenForBound,
+    /// A publication in a cell that all nodes may use sends no notice.
+    SharedCellUnnoticed,
+    /// A second node may use a cell, and is not told of the first one's publications there.
+    CellSharedWithoutNotice,
+    /// A round leaves out the notices that publications in cells were spared.
+    RoundLeavesCellsUnnoticed,
+    /// An unlock does not pass on what its worker had stored in cells, outside sections.
+    StoreInCellsNotPassedOn,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A node fetches nothing while it waits for a busy lock.

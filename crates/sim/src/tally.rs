@@ -38,6 +38,8 @@ tally! {
     loose_releases,
     /// Bound pages that were needed without their locks.
     breaches,
+    /// First uses of bytes on sealed pages.
+    bookings,
     /// Tries that failed.
     tries_failed,
     /// Condition waits that returned.

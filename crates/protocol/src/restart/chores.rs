@@ -108,7 +108,8 @@ impl Chores {
     fn advance(&mut self, node: &mut Node, now: Time) -> Option<Findings> {
         let next = self.0.as_ref().and_then(|it| Some((it.lacking.pages().next()?, it.access)));
         if let Some((page, access)) = next {
-            let request = Request::Fetch { address: page.start(), access, takes_window: false };
+            let request =
+                Request::Fetch { address: page.start(), access, takes_window: false, operand: None };
             node.handle_request(WorkerId::CHECKPOINTER, request, now);
             return None;
         }

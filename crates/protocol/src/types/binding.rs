@@ -1,11 +1,11 @@
 //! Bytes that are *bound* to one lock: no node may use them without its token, so its releases need not write them back.
 
 use crate::LockId;
-use lockclock_memory::{Clock, PAGE_SIZE, Page, PageDiff, PageSet};
+use lockclock_memory::{Address, Clock, PAGE_SIZE, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
 
 /// Spans begin and end at multiples of this. A counter's first sections change only its low byte.
-const GRAIN: usize = 4;
+const GRAIN: u16 = 4;
 /// One lock's bytes that lie no further apart than this are taken to be of one record.
 const NEAR: u16 = 32;
 
@@ -22,12 +22,24 @@ impl Span {
     /// A whole page.
     pub const WHOLE: Self = Self { start: 0, end: PAGE_SIZE as u16 };
 
-    /// Those that hold each run of a diff's bytes, in no order.
-    pub(crate) fn of_runs(diff: &PageDiff) -> impl Iterator<Item = Self> {
-        diff.runs().map(|(at, run)| Self {
-            start: (at / GRAIN * GRAIN) as u16,
-            end: (at + run.len()).next_multiple_of(GRAIN) as u16,
-        })
+    /// Each run of a diff's bytes, in no order.
+    pub(crate) fn exactly(diff: &PageDiff) -> impl Iterator<Item = Self> {
+        diff.runs().map(|(at, run)| Self { start: at as u16, end: (at + run.len()) as u16 })
+    }
+
+    /// The least that holds this one, and can be bound.
+    pub(crate) fn widened(self) -> Self {
+        Self { start: self.start / GRAIN * GRAIN, end: self.end.next_multiple_of(GRAIN) }
+    }
+
+    /// So many bytes from an address on, as far as they are on its page.
+    pub fn beginning(address: Address, length: u64) -> Self {
+        let start = address.offset();
+        Self { start: start as u16, end: (start as u64 + length).min(PAGE_SIZE as u64) as u16 }
+    }
+
+    pub(crate) fn at(address: Address) -> Self {
+        Self::beginning(address, 1)
     }
 
     pub(crate) fn is_sound(self) -> bool {

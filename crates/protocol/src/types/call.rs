@@ -1,5 +1,6 @@
 //! What a program asks of its worker's page logic, and what that logic needs of real memory.
 
+use super::binding::Span;
 use super::job::Place;
 use crate::{CondId, LockId, NodeId, WaitId, WorkerId};
 use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, PageMap, Stamp};
@@ -17,6 +18,8 @@ pub enum Call {
         access: Access,
         /// Whether [`Answer::Windowed`] would do.
         takes_window: bool,
+        /// The bytes around that one which the instruction uses, once [`Answer::Sealed`] has asked for them.
+        operand: Option<Span>,
     },
     /// Follows [`Answer::Watched`]: one instruction is about to use just these bytes, each range within a page. Waits while
     /// another worker holds any of them back. Their pages can then be touched, until the next call of another kind.
@@ -272,6 +275,8 @@ pub enum Answer {
     Hops(u32),
     /// The page that was touched for this is still absent, since it is [withheld](crate::worker::Worker::withhold).
     Withheld(Access),
+    /// The page that was touched is [sealed](super::cell). It must be touched again, with the operand.
+    Sealed,
 }
 
 /// The bytes of a word that other workers have handed over, and hold back.

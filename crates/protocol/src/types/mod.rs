@@ -4,6 +4,7 @@ pub mod bias;
 pub mod binding;
 pub mod byte_set;
 pub mod call;
+pub mod cell;
 pub mod crews;
 pub(crate) mod habit;
 pub mod heap;

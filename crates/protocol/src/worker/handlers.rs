@@ -148,7 +148,7 @@ impl Worker {
         }
         if let Some(address) = address {
             self.steps.push_front(Step::Send(
-                Request::Fetch { address, access: Access::Read, takes_window: false }.into(),
+                Request::Fetch { address, access: Access::Read, takes_window: false, operand: None }.into(),
             ));
         } else {
             let (steps, outcome) = (std::mem::take(&mut self.steps), self.outcome.take());

@@ -162,7 +162,9 @@ impl Worker {
             _ if self.copies.has(page) => None,
             Some(oldest) => Some(Request::Sift(page, oldest)),
             None if self.mappings.allows(page, Access::Read) => None,
-            None => Some(Request::Fetch { address, access: Access::Read, takes_window: false }),
+            None => {
+                Some(Request::Fetch { address, access: Access::Read, takes_window: false, operand: None })
+            }
         }
     }
 

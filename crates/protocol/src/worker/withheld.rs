@@ -100,7 +100,7 @@ impl Worker {
         let access = if self.withheld.shown.contains(&address.page()) { Access::Write } else { access };
         if access == Access::Read && !self.mappings.allows(address.page(), access) {
             self.steps.push_front(Step::Touch { address, access, takes_window: false });
-            return Some(Request::Fetch { address, access, takes_window: false });
+            return Some(Request::Fetch { address, access, takes_window: false, operand: None });
         }
         self.outcome = Some(Ok(Answer::Withheld(access)));
         None

@@ -14,18 +14,23 @@ use std::ops::Range;
 use std::time::Duration;
 
 const PAGE: u64 = PAGE_SIZE as u64;
+/// Later workers share these rows with earlier ones.
+const MOST_OWN: usize = 12;
 
 #[derive(Debug)]
 struct Record {
     lock: LockId,
     /// A word that nobody writes.
     key: Address,
-    bytes: Range<Address>,
+    /// One run, or else a small cell in each of some columns.
+    fields: Vec<Range<Address>>,
 }
 
 #[derive(Debug)]
 pub struct Ledger {
     records: Vec<Record>,
+    /// More of those columns' rows, each of which some worker uses with no lock.
+    own: Vec<Record>,
     turns: u64,
     /// A turn's chance in a hundred of each of these.
     looks: u32,
@@ -35,6 +40,22 @@ pub struct Ledger {
     publications: u32,
     /// The longest time between two turns.
     rest: Duration,
+}
+
+/// So many records, whose cells lie in each column in another order. Their keys are a column too.
+fn columns(count: usize, arena: &mut Arena, dice: &mut Dice) -> Vec<Record> {
+    let record = |_| Record { lock: LockId(arena.word()), key: Address(0), fields: Vec::new() };
+    let mut records = Vec::from_iter((0..count).map(record));
+    records.iter_mut().for_each(|record| record.key = arena.word());
+    for _ in 0..dice.roll(1..=3) {
+        if dice.chance(70) {
+            arena.run(dice.pick(&[0, BLOCK_PAGES]));
+        }
+        let width = dice.pick(&[1, 2, 2, 3, 8]);
+        dice.shuffle(&mut records);
+        records.iter_mut().for_each(|record| record.fields.push(arena.bytes(width)));
+    }
+    records
 }
 
 impl Ledger {
@@ -47,14 +68,20 @@ impl Ledger {
                 arena.run(stride - 1);
             }
             let (lock, key) = (LockId(arena.word()), arena.word());
-            Record { lock, key, bytes: arena.bytes(length) }
+            Record { lock, key, fields: vec![arena.bytes(length)] }
         };
-        let records = (0..count).map(record).collect();
+        let (mut records, mut own) = (Vec::from_iter((0..count).map(record)), Vec::new());
+        if dice.chance(50) {
+            let unlocked = dice.pick(&[0, MOST_OWN]);
+            records = columns(count + unlocked, arena, dice);
+            own = records.split_off(count);
+        }
         arena.run(0);
         Self {
             records,
+            own,
             turns: dice.pick(&[20, 40, 100]),
-            looks: dice.pick(&[2, 10, 40]),
+            looks: dice.pick(&[0, 2, 2, 10, 40]),
             keys: dice.pick(&[0, 0, 50]),
             nesting: dice.pick(&[0, 0, 10, 60]),
             repeats: dice.pick(&[0, 0, 30]),
@@ -71,6 +98,11 @@ impl Ledger {
             }
             self.visit(index, mix).await;
             self.look(mix).await;
+            if let Some(own) =
+                self.own.get(mix.thread.id.0 as usize % MOST_OWN).filter(|_| mix.dice.chance(30))
+            {
+                own.rewrite(mix).await;
+            }
             if mix.dice.chance(self.publications) {
                 mix.thread.just(Call::Publish).await;
             }
@@ -102,9 +134,10 @@ impl Ledger {
         if !mix.dice.chance(self.looks) {
             return;
         }
-        let record = &self.records[mix.dice.index(self.records.len())];
+        let among = if !self.own.is_empty() && mix.dice.chance(50) { &self.own } else { &self.records };
+        let record = &among[mix.dice.index(among.len())];
         if mix.dice.chance(80) {
-            mix.thread.load(record.bytes.clone()).await;
+            mix.thread.load(record.fields[mix.dice.index(record.fields.len())].clone()).await;
         } else {
             record.rewrite(mix).await;
         }
@@ -113,10 +146,12 @@ impl Ledger {
 
 impl Record {
     async fn rewrite(&self, mix: &mut Mix<'_>) {
-        if mix.dice.chance(70) {
-            mix.thread.load(self.bytes.clone()).await;
+        for field in &self.fields {
+            if mix.dice.chance(70) {
+                mix.thread.load(field.clone()).await;
+            }
+            let part = piece(field, u64::MAX, mix.dice);
+            mix.thread.store(part.start, &mix.habits.values(&part, mix.dice)).await;
         }
-        let part = piece(&self.bytes, u64::MAX, mix.dice);
-        mix.thread.store(part.start, &mix.habits.values(&part, mix.dice)).await;
     }
 }

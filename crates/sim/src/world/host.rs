@@ -204,6 +204,7 @@ impl World {
         self.tally.recalls += counters.pages_surrendered;
         self.tally.loose_releases += counters.loose_releases;
         self.tally.breaches += counters.breaches;
+        self.tally.bookings += counters.bookings;
         self.tally.pages_moved += counters.pages_moved;
         self.tally.pages_stored += counters.pages_stored;
         self.tally.mesh_meetings += counters.mesh_meetings;

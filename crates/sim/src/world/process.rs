@@ -11,6 +11,7 @@ use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome, Refusal};
 use lockclock_protocol::job::Exit;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart::{barrier_of, doubles_of, note_pass};
+use lockclock_protocol::types::binding::Span;
 use lockclock_protocol::worker::{Window, Worker};
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use serde::Serialize;
@@ -22,6 +23,8 @@ use std::time::Duration;
 
 /// Faults for one access, beyond which it will never succeed.
 const MOST_FAULTS: u32 = 50;
+/// After so many, an access that does not fit its window asks for the whole page.
+const WINDOW_TRIES: u32 = 4;
 /// How often a waiter looks whether those it waits for are still alive.
 const VIGIL: Duration = Duration::from_millis(50);
 
@@ -406,6 +409,9 @@ impl World {
             State::Faulting(access, faults) if outcome == Ok(Answer::Windowed) => {
                 self.access_window(id, access, faults)
             }
+            State::Faulting(access, faults) if outcome == Ok(Answer::Sealed) => {
+                self.fault_with_operand(id, access, faults)
+            }
             State::Watching(access, faults) | State::Borrowing(access, faults) if outcome.is_err() => {
                 self.give_up_race(id, access, faults)
             }
@@ -543,7 +549,15 @@ impl World {
 
     fn fault(&mut self, id: WorkerId, step: Step, access: Access, takes_window: bool, faults: u32) {
         assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
-        let touch = Call::Touch { address: bytes_of(&step).0.start, access, takes_window };
+        let touch = Call::Touch { address: bytes_of(&step).0.start, access, takes_window, operand: None };
+        self.begin(id, touch, State::Faulting(step, faults + 1));
+    }
+
+    fn fault_with_operand(&mut self, id: WorkerId, step: Step, faults: u32) {
+        assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
+        let (Range { start: address, end }, access) = bytes_of(&step);
+        let operand = Some(Span::beginning(address, end.0 - address.0));
+        let touch = Call::Touch { address, access, takes_window: true, operand };
         self.begin(id, touch, State::Faulting(step, faults + 1));
     }
 
@@ -552,6 +566,10 @@ impl World {
         let (range, needed) = bytes_of(&step);
         let has = |it: &Window| it.addresses().start <= range.start && range.end <= it.addresses().end;
         let Some(index) = self.process(id).worker.windows().0.iter().position(has) else {
+            let is_in_cells = |it: &Window| it.is_of_cells && it.addresses().contains(&range.start);
+            if faults < WINDOW_TRIES && self.process(id).worker.windows().0.iter().any(is_in_cells) {
+                return self.fault_with_operand(id, step, faults);
+            }
             return self.fault(id, step, needed, false, faults);
         };
         let window = &mut self.process(id).worker.windows().0[index];

@@ -381,7 +381,10 @@ pub fn an_owner_is_not_held_to_what_a_writer_has_heard_from_a_third_node() {
     for sender in [owner, third] {
         let mut image = SharedImage::default();
         let mut engine = track.engine(writer, &image);
-        engine.handle_request(worker, Request::Fetch { address, access: Access::Write, takes_window: false });
+        engine.handle_request(
+            worker,
+            Request::Fetch { address, access: Access::Write, takes_window: false, operand: None },
+        );
         let resume =
             Resume { pages, sharers: Vec::new(), claimed: pages, epoch: Epoch::FIRST, offer: None, time };
         let diff = (&Changes::from_iter([(page, PageDiff::written(0, &[1], time))])).into();

@@ -3,6 +3,7 @@
 mod ahead;
 mod bindings;
 mod budgets;
+mod cells;
 mod conditions;
 mod crowd;
 mod cuts;

@@ -36,15 +36,22 @@ pub fn an_owner_s_admission_may_overtake_a_fetch_that_brings_only_what_a_frame_l
             version,
             invited: PageSet::NONE,
             bindings: Vec::new(),
+            sealed: PageSet::NONE,
             changes: (&changes).into(),
         };
         tell(engine, home, ToPageUser::Fetched(fetched));
     };
 
-    engine.handle_request(worker, Request::Fetch { address, access: Access::Write, takes_window: false });
+    engine.handle_request(
+        worker,
+        Request::Fetch { address, access: Access::Write, takes_window: false, operand: None },
+    );
     answer_fetch(&mut engine, 1, 0);
     tell(&mut engine, home, ToPageUser::WriteNotice { notice_batch: 1, pages });
-    engine.handle_request(WorkerId(3), Request::Fetch { address, access: Access::Read, takes_window: false });
+    engine.handle_request(
+        WorkerId(3),
+        Request::Fetch { address, access: Access::Read, takes_window: false, operand: None },
+    );
     let resume = Resume {
         pages,
         sharers: Vec::new(),

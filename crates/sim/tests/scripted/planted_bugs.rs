@@ -14,6 +14,7 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::bindings::*;
+use crate::cells::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
@@ -61,6 +62,14 @@ catches! {
     unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
     unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
     early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
+    rebound_cell: CellGoesToAnotherLock by a_cell_is_seen_under_another_lock saying "wrong byte",
+    old_lockset: OneTokenOpensACell by a_node_that_knows_an_old_lockset_needs_all_of_it saying "wrong byte",
+    part_of_a_lockset: OneLockCarriesACell by a_store_under_a_part_of_a_lockset_is_loose saying "wrong byte",
+    unlocked_cell: UnlockedCellTakenForBound by even_a_section_s saying "wrong byte",
+    shared_cell: SharedCellUnnoticed by so_is_each_later_store_there saying "wrong byte",
+    newly_shared_cell: CellSharedWithoutNotice by a_node_s_own_cell_is_seen_by_another saying "wrong byte",
+    late_notices: RoundLeavesCellsUnnoticed by a_round_sends_the_notices_that_were_left_out saying "wrong byte",
+    store_in_cells: StoreInCellsNotPassedOn by a_node_s_own_cell_is_seen_by_another saying "wrong byte",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
     voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",

@@ -373,7 +373,8 @@ impl Driver {
                     self.wait_behind();
                 }
                 Turn::Waiting(Call::Touch { address, access, .. }, _) if self.may_interpose(access) => {
-                    match self.interpose(Call::Touch { address, access, takes_window: false }) {
+                    match self.interpose(Call::Touch { address, access, takes_window: false, operand: None })
+                    {
                         Some(outcome) => return Progress::Done(outcome),
                         None => continue,
                     }

@@ -7,6 +7,7 @@ use crate::barrier::Wishes;
 use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Access, Answer, Question, Refusal};
+use crate::types::cell::MOST_LOCKS;
 use crate::types::job::Exit;
 use crate::wire::request::{Done, Request, WriteBack};
 use crate::wire::{Message, ToCondHome};
@@ -65,7 +66,7 @@ impl Agent {
         let client = self.clients.of(worker);
         client.has_waited = false;
         match request {
-            Request::Fetch { address, access, takes_window } => {
+            Request::Fetch { address, access, takes_window, operand } => {
                 cx.counters.faults += 1;
                 let need = if self.locks.holds_any(worker) {
                     Need::InSection(access)
@@ -77,8 +78,17 @@ impl Agent {
                     .exclusive_around(worker, address.page())
                     .filter(|_| access == Access::Write);
                 let under = self.locks.passing_lock(worker, cx);
-                client.task =
-                    Task::Fault(Fault { address, need, sifts_after: None, exclusive, takes_window, under });
+                let held = self.locks.innermost(worker).take(MOST_LOCKS).collect();
+                client.task = Task::Fault(Fault {
+                    address,
+                    need,
+                    sifts_after: None,
+                    exclusive,
+                    takes_window,
+                    operand,
+                    held,
+                    under,
+                });
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Sift(page, after) => {
@@ -89,11 +99,17 @@ impl Agent {
                     sifts_after: Some(after),
                     exclusive: None,
                     takes_window: false,
+                    operand: None,
+                    held: Default::default(),
                     under: None,
                 });
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Overwrite(page, bytes) => client.task = Task::Overwrite(page, bytes),
+            Request::StoredInCells(changes) => {
+                self.pages.store_in_cells(&changes, cx);
+                client.task = Task::PendingRequests;
+            }
             Request::Discard(pages) => client.task = Task::Discard(pages, self.pages.in_flight.last()),
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task =

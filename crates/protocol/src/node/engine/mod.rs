@@ -453,7 +453,7 @@ impl Engine {
                 cx.time = cx.time.max(time);
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
-                home.begin_round();
+                home.begin_round(cx);
             }
             FromCoordinator::Settled => {
                 cx.settled = cx.view.epoch;

@@ -21,7 +21,10 @@ impl PageUser {
     pub fn entries_cost(&self) -> usize {
         let own =
             |cached: &CachedBlock| if cached.is_queued { 0 } else { 2 * size_of::<(Block, CachedBlock)>() };
-        self.blocks.values().map(|cached| own(cached) + cached.gaps.len() * size_of::<Gap>()).sum()
+        self.blocks
+            .values()
+            .map(|cached| own(cached) + cached.bound.cost() + cached.gaps.len() * size_of::<Gap>())
+            .sum()
     }
 
     /// The locks that have gaps, each with the clock that those reach.

@@ -1,0 +1,263 @@
+//! A block's [sealed pages](crate::types::cell), at its home: when to seal one, who gets its cells, and what a breach leaves of them.
+//!
+//! A page is sealed when proposals show that small spans of many locks lie close together. A booking that no cell can allow is a
+//! breach. The cells outlast that as guesses, so a program that scans its counters now and then need not book them all again.
+//!
+//! Why it is safe. A seal is announced and breached like any [binding](super::bindings). A publication sends no notice only if all
+//! its bytes are in its own node's cells, which no other node may use. The notice is sent before any other may, and in any case
+//! in the next round, since checkpoints and the low watermark count on every valid copy being whole.
+
+use super::bindings::MOST_DOUBT;
+use super::{AtBlock, Pages};
+use crate::context::Context;
+use crate::replication::chain::Chains;
+use crate::types::binding::{Proposal, Span};
+use crate::types::cell::{Booking, Cell, Cells, Users};
+use crate::wire::{PageWrite, Source, ToPageHome, ToPageUser};
+use crate::{Limits, LockId, NodeId};
+use lockclock_memory::{Clock, Page, PageSet};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// A page of records that are at least so far apart has room for all their spans.
+const CLOSE_BYTES: u16 = 32;
+/// The small proposals of a page that are remembered. Of so many random ones among close cells, two are usually close.
+const MOST_SAMPLES: usize = 16;
+/// The bytes that a page may turn out to share among its sections, each at the cost of a breach.
+const MOST_CONSTANTS: usize = 16;
+
+/// The locks that must have proposed small spans on a page before it is sealed.
+fn crowd(limits: &Limits) -> usize {
+    (limits.spans_per_page / 16).max(2)
+}
+
+/// What is known of a page that is sealed, has been, or may come to be.
+#[derive(Default)]
+struct Seal {
+    /// Where the last few locks' small spans begin.
+    samples: SmallVec<[(LockId, u16); 1]>,
+    cells: Cells,
+    version: u64,
+    /// A bit for each byte that has changed since it was first sealed.
+    written: Vec<u64>,
+    /// The proposals that have come while it was sealed, for cells that are bound to no lock.
+    strays: usize,
+    /// The booking that has caused the breach under way.
+    conflict: Option<Booking>,
+    /// The sum of its locks' clocks at the last breach.
+    releases: u64,
+    /// Breaches in a row that came too soon, and the proposals that are therefore yet to be refused.
+    doubt: u32,
+    refusals: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Seals {
+    known: BTreeMap<Page, Seal>,
+    pub pages: PageSet,
+    /// Those that have had a publication with no notice.
+    unnoticed: PageSet,
+}
+
+impl Seal {
+    fn is_crowded(&self, limits: &Limits) -> bool {
+        let is_close = |&(_, one): &(LockId, u16)| {
+            self.samples.iter().any(|&(_, other)| (1..CLOSE_BYTES).contains(&one.wrapping_sub(other)))
+        };
+        self.samples.len() >= crowd(limits) && self.samples.iter().any(is_close)
+    }
+
+    fn set(&mut self, span: Span, users: Users) {
+        self.version += 1;
+        self.cells.insert(Cell { span, users, version: self.version });
+    }
+
+    /// Makes the bytes fit for the booking, unless some are bound to other locks. Tells whether any were another node's.
+    fn book(&mut self, node: NodeId, Booking { span, held, .. }: &Booking) -> Option<bool> {
+        let (mut changed, mut were_anothers) = (Vec::new(), false);
+        for cell in self.cells.meeting(*span) {
+            let users = match &cell.users {
+                Users::Holders(locks) => {
+                    let common: SmallVec<_> = locks.iter().copied().filter(|it| held.contains(it)).collect();
+                    planted::bug!(CellGoesToAnotherLock if common.is_empty() && !held.is_empty() => {
+                        changed.push((cell.span, Users::Holders(held.clone())));
+                        continue;
+                    });
+                    Users::Holders(Some(common).filter(|it| !it.is_empty())?)
+                }
+                Users::Node(user) if *user != node => {
+                    were_anothers = true;
+                    Users::All
+                }
+                Users::Node(_) | Users::All => continue,
+            };
+            changed.extend((users != cell.users).then_some((cell.span, users)));
+        }
+        let first = if held.is_empty() { Users::Node(node) } else { Users::Holders(held.clone()) };
+        changed.extend(self.cells.holes(*span).into_iter().map(|hole| (hole, first.clone())));
+        changed.into_iter().for_each(|(span, users)| self.set(span, users));
+        Some(were_anothers)
+    }
+
+    fn is_written(&self, span: Span) -> bool {
+        (span.start..span.end).any(|at| self.written[usize::from(at) / 64] >> (at % 64) & 1 == 1)
+    }
+
+    /// All that its locks had is now in the page. Bytes that several locks' sections only read, such as a table's size beside the
+    /// table, are everyone's from now on. If sections write them, the page has some other use than its cells say.
+    fn end_breach(&mut self) {
+        let mut cells = std::mem::take(&mut self.cells);
+        cells.0.retain(|_, cell| match cell.users {
+            Users::Holders(_) => true,
+            Users::Node(_) => false,
+            Users::All => !self.is_written(cell.span),
+        });
+        (self.cells, self.strays) = (cells, 0);
+        let Some(Booking { span, held, .. }) = self.conflict.take() else { return };
+        let contested = Vec::from_iter(self.cells.meeting(span).map(|cell| cell.span));
+        let constants = self.cells.0.values().filter(|cell| cell.users == Users::All).count();
+        if constants < MOST_CONSTANTS && !contested.iter().any(|&span| self.is_written(span)) {
+            contested.into_iter().for_each(|span| self.set(span, Users::All));
+            (self.doubt, self.refusals) = (self.doubt.saturating_sub(1), 0);
+        } else if !held.is_empty() {
+            self.cells = Cells::default();
+        }
+    }
+}
+
+impl Seals {
+    /// Takes in a proposal, and tells whether its page should change: be sealed if it is not, or else be breached.
+    pub fn weigh(&mut self, &Proposal { page, lock, span, .. }: &Proposal, limits: &Limits) -> bool {
+        if self.pages.contains(page) {
+            // Sections write bytes that were first used outside any, and only a breach can give those to their locks.
+            let seal = self.known.get_mut(&page).expect("a sealed page is known");
+            seal.strays += usize::from(seal.cells.meeting(span).any(|cell| cell.locks().is_empty()));
+            return seal.strays > limits.spans_per_page / 2;
+        } else if span.end - span.start >= CLOSE_BYTES {
+            return false;
+        }
+        let seal = self.known.entry(page).or_default();
+        if let Some(refusals) = seal.refusals.checked_sub(1) {
+            seal.refusals = refusals;
+            return false;
+        }
+        seal.samples.retain(|(other, _)| *other != lock);
+        seal.samples.truncate(MOST_SAMPLES - 1);
+        seal.samples.insert(0, (lock, span.start));
+        seal.is_crowded(limits)
+    }
+
+    pub fn seal(&mut self, page: Page) {
+        self.known.entry(page).or_default().written.resize(lockclock_memory::PAGE_SIZE / 64, 0);
+        self.pages |= PageSet::of(page);
+    }
+
+    fn among(&mut self, pages: PageSet) -> impl Iterator<Item = &mut Seal> {
+        self.known.iter_mut().filter(move |(page, _)| pages.contains(**page)).map(|(_, seal)| seal)
+    }
+
+    /// A breach begins. Gives those of its pages that were sealed, and the locks of their cells.
+    pub fn undo(&mut self, pages: PageSet) -> (PageSet, Vec<LockId>) {
+        let sealed = pages & self.pages;
+        (self.pages, self.unnoticed) = (self.pages & !sealed, self.unnoticed & !sealed);
+        let cells = self.among(sealed).flat_map(|seal| seal.cells.0.values());
+        (sealed, cells.flat_map(Cell::locks).copied().collect())
+    }
+
+    /// Settles how soon those are sealed again. A breach costs about a write-back for each lock, and a seal spares one for each release.
+    pub fn judge(
+        &mut self,
+        pages: PageSet,
+        clocks: &BTreeMap<LockId, Clock>,
+        is_futile: bool,
+        limits: &Limits,
+    ) {
+        let releases = clocks.values().fold(0, |sum: u64, clock| sum.saturating_add(clock.0));
+        let cost = 2 * clocks.len() as u64 + crowd(limits) as u64 * limits.releases_to_pay;
+        for seal in self.among(pages) {
+            let served = releases.saturating_sub(std::mem::replace(&mut seal.releases, releases));
+            let has_paid = served >= cost && !is_futile && seal.strays <= limits.spans_per_page / 2;
+            seal.doubt = if has_paid { 0 } else { MOST_DOUBT.min(seal.doubt + 1) };
+            seal.refusals = crowd(limits) as u32 * (limits.refusals_per_breach.pow(seal.doubt) - 1);
+        }
+    }
+
+    pub fn end_breach(&mut self, pages: PageSet) {
+        self.among(pages).for_each(Seal::end_breach);
+    }
+
+    /// Takes in a write that has been confirmed, and gives the pages for which it needs no notice.
+    fn note_write(&mut self, write: &PageWrite) -> PageSet {
+        let mut unnoticed = PageSet::NONE;
+        if self.known.values().all(|seal| seal.written.is_empty()) {
+            return unnoticed;
+        }
+        write.changes.for_each(|page, diff| {
+            let Some(seal) = self.known.get_mut(&page) else { return };
+            seal.written.iter_mut().zip(diff.bits()).for_each(|(written, bits)| *written |= bits);
+            let is_writers = |cell: &Cell| {
+                planted::bug!(SharedCellUnnoticed if cell.users == Users::All => return true);
+                matches!((&cell.users, write.source), (Users::Node(user), Source::Publication(node)) if *user == node)
+            };
+            if self.pages.contains(page) && Span::exactly(diff).all(|run| seal.cells.cover(run, is_writers)) {
+                unnoticed |= PageSet::of(page);
+            }
+        });
+        self.unnoticed |= unnoticed;
+        unnoticed
+    }
+}
+
+impl Pages {
+    /// Sends the notices that publications have left out. The round that is beginning must wait for them.
+    pub fn send_late_notices(&mut self, chains: &mut Chains, cx: &mut Context) {
+        planted::bug!(RoundLeavesCellsUnnoticed => return);
+        let mut blocks = std::mem::take(&mut self.unnoticed);
+        blocks.retain(|block| self.directory.contains_key(block));
+        blocks.into_iter().for_each(|block| self.at(block, chains, cx).notice_late(PageSet::ALL));
+    }
+}
+
+impl AtBlock<'_> {
+    /// The pages of a confirmed write that need no notice yet.
+    pub(super) fn spare_notices(&mut self, write: &PageWrite) -> PageSet {
+        let unnoticed = self.entry().bindings.seals.note_write(write);
+        if !unnoticed.is_empty() {
+            self.home.unnoticed.insert(self.block);
+        }
+        unnoticed
+    }
+
+    fn notice_late(&mut self, among: PageSet) {
+        let unnoticed = &mut self.entry().bindings.seals.unnoticed;
+        let pages = *unnoticed & among;
+        if !pages.is_empty() {
+            *unnoticed &= !pages;
+            self.begin_notice_batch(pages, None);
+            self.home.late_notices = self.home.notice_batches.last();
+            self.home.notice_batches.advance(self.shard, self.cx);
+        }
+    }
+
+    /// If the page is sealed no longer, or this breaches it, the node is told that instead of being answered.
+    pub(super) fn handle_booking(&mut self, from: NodeId, booking: Booking) {
+        let (block, &Booking { page, span, known, .. }) = (self.block, &booking);
+        let (entry, _, cx) = self.parts();
+        let seals = &mut entry.bindings.seals;
+        let Some(seal) = seals.known.get_mut(&page).filter(|_| seals.pages.contains(page)) else { return };
+        if !cx.is_settled() {
+            return entry.handovers.parked.push((from, ToPageHome::Book(booking)));
+        }
+        let Some(were_anothers) = seal.book(from, &booking) else {
+            seal.conflict = Some(booking);
+            return self.handle_breach(PageSet::of(page), false);
+        };
+        let news = seal.cells.0.values().filter(|cell| cell.version > known || cell.span.overlaps(span));
+        let cells = news.cloned().collect();
+        planted::bug!(CellSharedWithoutNotice => let were_anothers = false);
+        if were_anothers {
+            self.notice_late(PageSet::of(page));
+        }
+        self.cx.tell_page_user(from, block, ToPageUser::Booked { page, span, cells });
+    }
+}

@@ -1,0 +1,292 @@
+//! Counters of two bytes that each have a lock, on a page that comes to be sealed. The oracle judges every load.
+
+use crate::story::{Story, after};
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::job::{OnFailure, Regime, SHARED_BASE};
+use lockclock_sim::program::Thread;
+
+const WORKERS: u32 = 4;
+/// More than a page can have spans. The rows after these are left for the stories.
+const ROWS: u64 = 150;
+const SPARE: u64 = ROWS;
+const REGIMES: [fn() -> Regime; 2] = [|| Regime::RunAhead, || OnFailure::Continue.into()];
+
+fn lock(row: u64) -> LockId {
+    LockId(after(SHARED_BASE, (1 << 30) + 40 * row))
+}
+
+/// The rows lie in a column in no order.
+#[derive(Clone, Copy)]
+struct Column(Address);
+
+impl Column {
+    fn cell(self, row: u64) -> Address {
+        after(self.0, row * 37 % 199 * 2)
+    }
+
+    async fn get(self, t: &Thread, row: u64) -> u16 {
+        let bytes = t.load(self.cell(row)..after(self.cell(row), 2)).await;
+        u16::from_le_bytes([bytes[0], bytes[1]])
+    }
+
+    async fn add(self, t: &Thread, row: u64) {
+        let sum = self.get(t, row).await.wrapping_add(0x0101);
+        t.store(self.cell(row), &sum.to_le_bytes()).await;
+    }
+}
+
+struct Scene {
+    story: Story,
+    column: Column,
+}
+
+impl Scene {
+    /// Every worker has been through all the rows, and machine 4 is home to the column.
+    fn new(regime: Regime) -> Self {
+        let story = Story::with(5, WORKERS, |setup| {
+            (setup.job.regime, setup.mortal) = (regime, regime != Regime::RunAhead);
+        });
+        let mut scene = Self { column: Column(story.page_at(&[4])), story };
+        scene.go_round();
+        scene.go_round();
+        assert!(scene.story.total(|it| it.bookings) > 0, "the page is not sealed");
+        scene
+    }
+
+    fn go_round(&mut self) {
+        (0..WORKERS).for_each(|worker| (0..ROWS).for_each(|row| self.adds(worker, &[row], &[row])));
+    }
+
+    /// A worker takes some rows' locks, and adds to some rows.
+    fn adds(&mut self, worker: u32, locked: &[u64], rows: &[u64]) {
+        let (column, locked, rows) = (self.column, locked.to_vec(), rows.to_vec());
+        self.story.does(worker, async move |t| {
+            for &row in &locked {
+                t.lock(lock(row)).await;
+            }
+            for row in rows {
+                column.add(&t, row).await;
+            }
+            for &row in locked.iter().rev() {
+                t.unlock(lock(row)).await;
+            }
+        });
+    }
+
+    fn gets(&mut self, worker: u32, row: u64) -> u16 {
+        let column = self.column;
+        self.story.does(worker, async move |t| column.get(&t, row).await)
+    }
+
+    /// All that one worker has done now comes before all that another will do. That has a copy of the page, and no notice is sent for this.
+    fn hands_over(&mut self, from: u32, to: u32) {
+        self.adds(from, &[1], &[1]);
+        self.adds(to, &[1], &[1]);
+    }
+
+    /// The loose releases, fetched pages, bookings and breaches of a part of a story.
+    fn costs(&mut self, part: impl FnOnce(&mut Self)) -> [u64; 4] {
+        let counts = |story: &Story| {
+            let [loose, pages] = [story.total(|it| it.loose_releases), story.total(|it| it.pages_fetched)];
+            [loose, pages, story.total(|it| it.bookings), story.total(|it| it.breaches)]
+        };
+        let before = counts(&self.story);
+        part(self);
+        let now = counts(&self.story);
+        std::array::from_fn(|index| now[index] - before[index])
+    }
+}
+
+fn scene() -> Scene {
+    Scene::new(OnFailure::Continue.into())
+}
+
+#[test]
+fn warm_sections_on_small_cells_cost_only_their_tokens() {
+    for regime in REGIMES {
+        assert_eq!(Scene::new(regime()).costs(Scene::go_round), [0; 4]);
+    }
+}
+
+#[test]
+fn a_new_cell_is_booked_once_by_each_node_and_voids_no_copy() {
+    let costs = scene().costs(|scene| (0..8).for_each(|turn| scene.adds(turn % WORKERS, &[SPARE], &[SPARE])));
+    assert_eq!(costs, [0, 0, WORKERS.into(), 0]);
+}
+
+#[test]
+fn cells_that_are_first_used_under_several_locks_come_to_their_own() {
+    for regime in REGIMES {
+        let (mut scene, rows) = (Scene::new(regime()), [SPARE, SPARE + 1, SPARE + 2]);
+        let mut go_round = |scene: &mut Scene| {
+            for worker in 0..WORKERS {
+                scene.adds(worker, &rows, &rows);
+                rows.iter().for_each(|&row| scene.adds((worker + 1) % WORKERS, &[row], &[row]));
+            }
+        };
+        assert!(matches!(scene.costs(&mut go_round), [0, 0, _, 0]));
+        assert_eq!(scene.costs(go_round), [0; 4]);
+    }
+}
+
+#[test]
+fn workers_that_keep_their_own_cells_there_with_no_lock_void_no_copy() {
+    for regime in REGIMES {
+        let costs = Scene::new(regime()).costs(|scene| {
+            for turn in 0..3 * WORKERS {
+                scene.adds(turn % WORKERS, &[], &[SPARE + u64::from(turn % WORKERS)]);
+                scene.adds(turn % WORKERS, &[0], &[0]);
+            }
+        });
+        assert_eq!(costs, [0, 0, WORKERS.into(), 0]);
+    }
+}
+
+#[test]
+pub fn a_cell_is_seen_under_another_lock() {
+    let mut scene = scene();
+    scene.adds(1, &[0], &[0]);
+    scene.hands_over(1, 2);
+    scene.adds(2, &[2], &[0]);
+    scene.hands_over(2, 3);
+    scene.adds(3, &[0], &[0]);
+}
+
+#[test]
+fn and_under_none_though_its_writer_has_died() {
+    let mut scene = scene();
+    scene.adds(1, &[0], &[0]);
+    scene.hands_over(1, 2);
+    scene.story.crash(1);
+    scene.story.mourns(2, 1);
+    assert_eq!(scene.gets(2, 0), 9 * 0x0101);
+}
+
+#[test]
+fn or_its_home_has() {
+    let mut scene = scene();
+    scene.adds(1, &[0], &[0]);
+    scene.adds(1, &[], &[SPARE]);
+    scene.hands_over(1, 2);
+    scene.story.cut(4, 3);
+    let column = scene.column;
+    let booking = scene.story.blocks(3, async move |t| column.add(&t, SPARE + 1).await);
+    scene.story.crash(4);
+    scene.story.finishes(booking);
+    assert_eq!((scene.gets(2, 0), scene.gets(2, SPARE)), (9 * 0x0101, 0x0101));
+}
+
+#[test]
+pub fn a_node_that_knows_an_old_lockset_needs_all_of_it() {
+    let (mut scene, [first, second]) = (scene(), [SPARE, SPARE + 1]);
+    scene.adds(2, &[first, second], &[first]);
+    scene.adds(3, &[first], &[first]);
+    scene.adds(3, &[second], &[second]);
+    scene.adds(2, &[second], &[first]);
+}
+
+#[test]
+pub fn a_store_under_a_part_of_a_lockset_is_loose() {
+    let (mut scene, [first, second]) = (scene(), [SPARE, SPARE + 1]);
+    let column = scene.column;
+    scene.story.does(1, async move |t| {
+        t.lock(lock(first)).await;
+        t.lock(lock(second)).await;
+        column.get(&t, first).await;
+        t.unlock(lock(second)).await;
+        column.add(&t, first).await;
+        t.unlock(lock(first)).await;
+    });
+    scene.hands_over(1, 2);
+    scene.adds(2, &[second], &[first]);
+}
+
+#[test]
+pub fn a_node_s_own_cell_is_seen_by_another() {
+    let mut scene = scene();
+    scene.adds(1, &[], &[SPARE]);
+    scene.hands_over(1, 2);
+    assert_eq!(scene.gets(2, SPARE), 0x0101);
+}
+
+/// Two nodes have read the spare cell with no lock. One then adds to it under these locks, and the other must see that.
+fn shared_cell_is_seen(locked: &[u64]) {
+    let mut scene = scene();
+    [1, 2, 1].into_iter().for_each(|worker| _ = scene.gets(worker, SPARE));
+    // Its node learns that the cell is shared.
+    scene.adds(1, &[SPARE + 1], &[SPARE + 1]);
+    scene.adds(1, locked, &[SPARE]);
+    scene.hands_over(1, 2);
+    assert_eq!(scene.gets(2, SPARE), 0x0101);
+}
+
+#[test]
+pub fn so_is_each_later_store_there() {
+    shared_cell_is_seen(&[]);
+}
+
+#[test]
+pub fn even_a_section_s() {
+    shared_cell_is_seen(&[0]);
+}
+
+/// A frame merges its stamps below the low watermark, and an old byte would then pass for later than the store that it has missed.
+#[test]
+pub fn a_round_sends_the_notices_that_were_left_out() {
+    let mut scene = scene();
+    let publishes =
+        |scene: &mut Scene, worker| scene.story.does(worker, async |t| t.just(Call::Publish).await);
+    scene.adds(1, &[], &[SPARE]);
+    scene.story.meet_with_round(&[0, 1, 2, 3]);
+    scene.gets(2, SPARE + 1);
+    scene.adds(1, &[], &[SPARE]);
+    scene.story.meet(&[1, 2]);
+    for row in SPARE + 1..SPARE + 12 {
+        scene.adds(2, &[], &[row]);
+        publishes(&mut scene, 2);
+    }
+    (0..4).for_each(|_| scene.story.meet_with_round(&[0, 1, 2, 3]));
+    scene.adds(2, &[], &[SPARE + 1]);
+    publishes(&mut scene, 2);
+    assert_eq!(scene.gets(2, SPARE), 2 * 0x0101);
+}
+
+#[test]
+fn a_constant_that_all_sections_read_costs_one_breach() {
+    let mut scene = scene();
+    let (column, constant) = (scene.column, after(scene.column.0, PAGE_SIZE as u64 - 8));
+    let go_round = |scene: &mut Scene| {
+        for (worker, row) in (0..WORKERS).flat_map(|worker| (0..ROWS).map(move |row| (worker, row))) {
+            scene.story.does(worker, async move |t| {
+                t.lock(lock(row)).await;
+                t.get(constant).await;
+                column.add(&t, row).await;
+                t.unlock(lock(row)).await;
+            });
+        }
+    };
+    assert!(matches!(scene.costs(go_round), [..10, ..10, ..20, 1]));
+    assert_eq!(scene.costs(go_round), [0; 4]);
+}
+
+#[test]
+fn the_cells_outlast_a_scan() {
+    let mut scene = scene();
+    scene.story.meet(&[0, 1, 2, 3]);
+    (0..ROWS).for_each(|row| assert_eq!(scene.gets(0, row), 8 * 0x0101));
+    scene.story.meet(&[0, 1, 2, 3]);
+    assert!(matches!(scene.costs(Scene::go_round), [..10, ..10, ..10, 0]));
+}
+
+#[test]
+fn a_page_whose_cells_have_no_one_lock_is_soon_left_alone() {
+    let mut scene = scene();
+    let [.., breaches] = scene.costs(|scene| {
+        for turn in 0..2000 {
+            scene.adds(turn as u32 / 3 % WORKERS, &[turn % ROWS], &[turn * 7 % 101]);
+        }
+    });
+    assert!(breaches < 20, "{breaches} breaches");
+}
