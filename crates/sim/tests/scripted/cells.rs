@@ -45,8 +45,12 @@ struct Scene {
 impl Scene {
     /// Every worker has been through all the rows, and machine 4 is home to the column.
     fn new(regime: Regime) -> Self {
+        Self::with(regime, false)
+    }
+
+    fn with(regime: Regime, mortal: bool) -> Self {
         let story = Story::with(5, WORKERS, |setup| {
-            (setup.job.regime, setup.mortal) = (regime, regime != Regime::RunAhead);
+            (setup.job.regime, setup.mortal) = (regime, mortal);
         });
         let mut scene = Self { column: Column(story.page_at(&[4])), story };
         scene.go_round();
@@ -156,7 +160,7 @@ pub fn a_cell_is_seen_under_another_lock() {
 
 #[test]
 fn and_under_none_though_its_writer_has_died() {
-    let mut scene = scene();
+    let mut scene = Scene::with(OnFailure::Continue.into(), true);
     scene.adds(1, &[0], &[0]);
     scene.hands_over(1, 2);
     scene.story.crash(1);
@@ -166,7 +170,7 @@ fn and_under_none_though_its_writer_has_died() {
 
 #[test]
 fn or_its_home_has() {
-    let mut scene = scene();
+    let mut scene = Scene::with(OnFailure::Continue.into(), true);
     scene.adds(1, &[0], &[0]);
     scene.adds(1, &[], &[SPARE]);
     scene.hands_over(1, 2);
