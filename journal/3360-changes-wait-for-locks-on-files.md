@@ -18,7 +18,7 @@ What is left:
 - A rival that polls, or comes within the gap, can get a lock that outlasts the four tries. The job then stops with 70 if the locked file has changed.
 - A job that always holds a waited-for lock on a shared file system cannot be drained, and says so. SIGTERM to the machine forces it after 20 s.
 - A lock that was carried through a failure counts as only tried.
-- After a loss nothing notices a record that is torn in a file which a *separate* lock file guards. A stop there would strike every job that has a lock file of its own and shares a log.
+- For a record that is torn in a file which a *separate* lock file guards, see [3480](3480-what-a-lock-file-guards.md).
 
 After a loss, a locked file that is open for appending must have its old length, but only if the program's descriptor stood at its end. Otherwise the section has written nothing yet, and others' records may come first.
 The simulator has no locks on files, so the rule is tested only on real processes.

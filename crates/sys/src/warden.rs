@@ -357,6 +357,8 @@ pub enum Change {
     Irreversible(String),
     /// None, but it maps this file to read it, up to this offset.
     Mapping(Name, u64),
+    /// None, but the symbolic link that it is about to make says this.
+    Pointing(OsString),
 }
 
 impl Change {

@@ -173,11 +173,18 @@ impl Machine {
         let (recorder, disks) =
             (self.term.with(|state| state.run.workers.recorder.clone())?, self.term.me().disks);
         let interval = recorder.lock().expect("a panic aborts").interval;
-        let since = self.term.with(|state| {
-            sections::earliest(&state.logic.heritage.as_ref()?.undo, interval, disks, self.paused_at?)
+        let open = self.term.with(|state| {
+            let log = &state.logic.heritage.as_ref()?.undo;
+            Some((
+                sections::earliest(log, interval, disks, self.paused_at?),
+                sections::has_turn_at(log, interval),
+            ))
         })?;
-        record(&self.term, |it| [it.note_held_locks(workers), it.sections.records(since, disks)].concat())
-            .map(drop)
+        let (since, has_turn) = open.unwrap_or_default();
+        record(&self.term, |it| {
+            [it.note_held_locks(workers), it.sections.records(since, has_turn, disks)].concat()
+        })
+        .map(drop)
     }
 
     /// Waits until every process here is that of a worker which can be saved.

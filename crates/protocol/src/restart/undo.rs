@@ -470,6 +470,10 @@ pub enum Record {
     HasHad(u64, BTreeSet<WorkerId>),
     /// Another program may be waiting for a lock that is [held](Self::Held) on this file.
     Contended(OsString),
+    /// A lock of [`Self::Guarding`] is one with which programs take turns, so it also guards what the job has written under it.
+    TakenInTurn,
+    /// The job may make a symbolic link that says this.
+    Pointing(OsString),
 }
 
 /// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
@@ -520,7 +524,7 @@ impl Record {
             Self::Advance(_) | Self::Overhung(_) | Self::Drafting(..) | Self::Drafted(_) => None,
             Self::ChildMoves(_) | Self::Staged(_) => None,
             Self::Tentative(_, record) => record.place(),
-            Self::HasHad(..) | Self::Contended(_) => None,
+            Self::HasHad(..) | Self::Contended(_) | Self::TakenInTurn | Self::Pointing(_) => None,
             Self::Surroundings(..) | Self::Began(..) | Self::Parted(..) | Self::Readied(..) => None,
             Self::Signalled(_) | Self::Earlier(_) | Self::Outlived(..) => None,
             Self::KnowsId(_) | Self::NewId(_) | Self::Claim(..) | Self::Won(_) | Self::Contending(_) => None,

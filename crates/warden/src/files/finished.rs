@@ -25,7 +25,7 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     let is_changed = |path: &Path, length: &lockclock_protocol::restart::Length| match length.version {
         Some(version) => {
             may_differ(path, &version).unwrap_or(true)
-                || length.is_own && fs::metadata(path).is_ok_and(|it| it.len() > version.length)
+                || fs::metadata(path).is_ok_and(|it| it.len() > version.length)
         }
         None => path.symlink_metadata().is_err(),
     };

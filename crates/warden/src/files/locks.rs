@@ -68,9 +68,13 @@ impl Locks {
     /// Whether another program may be waiting for a lock that a worker has. Only this kernel's waiters are listed. So on a file
     /// that other machines share, a program that has been ready to wait for its own turn is taken at its word.
     pub fn is_contended(&self, lock: &Lock, waiters: &[Waiter]) -> bool {
-        let is_awaited = || self.awaited.keys().any(|it| (it.holder, it.inode) == (lock.holder, lock.inode));
         waiters.iter().any(|it| it.inode == lock.inode)
-            || is_awaited() && super::names::keeps_writes(lock.path.as_ref())
+            || self.is_awaited(lock) && super::names::keeps_writes(lock.path.as_ref())
+    }
+
+    /// Whether its worker has asked for it by a call that waits.
+    pub fn is_awaited(&self, lock: &Lock) -> bool {
+        self.awaited.keys().any(|it| (it.holder, it.inode) == (lock.holder, lock.inode))
     }
 
     pub fn is_empty(&self) -> bool {

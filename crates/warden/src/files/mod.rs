@@ -47,6 +47,7 @@ pub mod takings;
 pub mod tallies;
 mod traces;
 mod traits;
+mod turns;
 mod uncopied;
 mod undoing;
 pub mod undone;

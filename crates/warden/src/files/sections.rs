@@ -7,7 +7,7 @@
 //! Any worker may look for the one that has the lock, and no machine knows of another's locks. So each keeps all its looks. In one step
 //! of a checkpoint the log is told when the sections began, and in the next each machine logs its later looks and forgets the others.
 //!
-//! Every look counts, be it a poll. If some had to be left out, the job does not go back. They are compared before any file is put back,
+//! So does what it has [written](super::turns) under some locks. Every look counts, be it a poll. If some had to be left out, the job does not go back. They are compared before any file is put back,
 //! and again once the job has its locks.
 //!
 //! A name that changes before the job has given up or lost those locks is no rival's work, and is logged as [`Record::Unguarded`].
@@ -16,10 +16,11 @@ use super::inputs::is_machines_own;
 use super::looks::{answer_of, is_alike, list, question_of, without_links};
 use super::names::place_of;
 use super::own::Own;
+use super::turns::Turns;
 use super::{caches, locks, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{
-    Answer, CheckpointId, Heritage, Lock, Peer, Question, Record, Seen, UndoLog,
+    Answer, CheckpointId, Heritage, Lock, Peer, Question, Record, Seen, UndoLog, Was,
 };
 use lockclock_sys::warden::{Inquiry, Measure};
 use std::cell::LazyCell;
@@ -50,6 +51,7 @@ pub struct Sections {
     unguarded: BTreeSet<PathBuf>,
     /// When the last look was made that had to be left out.
     left_out: Option<SystemTime>,
+    pub turns: Turns,
 }
 
 struct LastLook {
@@ -58,7 +60,7 @@ struct LastLook {
 }
 
 /// What cannot be looked at has none, and proves nothing.
-fn present_answer(path: &Path, question: Question) -> Option<Answer> {
+pub(super) fn present_answer(path: &Path, question: Question) -> Option<Answer> {
     caches::renew([path]);
     let found = match question {
         Question::Entries => return Some(Answer::Entries(list(path).ok()?.into())),
@@ -97,6 +99,9 @@ fn guards_others(pid: u32, file: RawFd, lock: &Lock) -> bool {
 impl Sections {
     pub fn note_request(&mut self, worker: WorkerId, inode: u64, time: Option<SystemTime>) {
         self.requests.extend(time.map(|time| ((worker, inode), time)));
+        if time.is_some() {
+            self.turns.note_request(inode);
+        }
         if self.open.iter().flatten().any(|it| it.inode == inode) {
             self.open.clear();
         }
@@ -145,6 +150,8 @@ impl Sections {
 
     /// Takes over the looks from before the job went back. They count for as long as it has a lock from then.
     pub fn inherit(&mut self, Heritage { undo, manifest }: &Heritage, me: Peer, members: &[Peer]) {
+        self.turns
+            .inherit(undo.held_at(manifest.id).map(|it| it.inode).collect(), has_turn_at(undo, manifest.id));
         for record in undo.records_after(manifest.id) {
             match record {
                 Record::Guarded(place, question, answer)
@@ -163,28 +170,38 @@ impl Sections {
         }
     }
 
-    /// The record of when a worker's first open section began, at a checkpoint.
-    pub fn beginning(&mut self, worker: WorkerId, (disks, pid): (u64, u32)) -> Option<Record> {
+    /// The records of when a worker's first open section began, at a checkpoint. The job or a rival has waited for a lock that `is_awaited`.
+    pub fn beginning(
+        &mut self,
+        worker: WorkerId,
+        (disks, pid): (u64, u32),
+        is_awaited: impl Fn(&Lock) -> bool,
+    ) -> Vec<Record> {
         let held = locks::held_by((disks, pid));
         let own = (worker, 0)..=(worker, u64::MAX);
         self.requests.extract_if(own, |key, _| held.iter().all(|it| it.1.inode != key.1)).for_each(drop);
         let guards = Vec::from_iter(
             held.into_iter().filter(|(file, lock)| guards_others(pid, *file, lock)).map(|it| it.1),
         );
-        let time = *guards
-            .iter()
-            .map(|it| self.requests.get(&(worker, it.inode)).unwrap_or(&SystemTime::UNIX_EPOCH))
-            .min()?;
+        let times =
+            guards.iter().map(|it| self.requests.get(&(worker, it.inode)).unwrap_or(&SystemTime::UNIX_EPOCH));
+        let Some(&time) = times.min() else { return Vec::new() };
+        let mut records = vec![Record::Guarding(Seen { disks, time }, time.elapsed().unwrap_or_default())];
+        if guards.iter().any(|it| self.turns.may_be_asked_again(it.inode) || is_awaited(it)) {
+            records.push(Record::TakenInTurn);
+        }
         self.open.push(guards);
-        Some(Record::Guarding(Seen { disks, time }, time.elapsed().unwrap_or_default()))
+        records
     }
 
     /// The records of the looks `since` the [`earliest`] section began. A lock does not guard what has changed while the job had it.
-    pub fn records(&mut self, since: Option<SystemTime>, disks: u64) -> Vec<Record> {
+    /// Writes count too if the job [`has_turn_at`] this checkpoint.
+    pub fn records(&mut self, since: Option<SystemTime>, has_turn: bool, disks: u64) -> Vec<Record> {
         let counts = |time: SystemTime| since.is_some_and(|since| time >= since);
         self.looks.retain(|_, look| counts(look.time));
         self.left_out = self.left_out.filter(|&it| counts(it));
-        if self.left_out.is_some() || self.looks.len() > MAX_GUARDED {
+        let written = self.turns.guarded(since.filter(|_| has_turn));
+        if self.left_out.is_some() || self.looks.len().max(written.len()) > MAX_GUARDED {
             return vec![Record::TooManyGuarded];
         }
         let (mut settled, mut records) = (BTreeSet::new(), Vec::new());
@@ -197,8 +214,17 @@ impl Sections {
                 records.push(Record::Guarded(place_of(path, disks), question, now.into()));
             }
         }
+        let written = written.into_iter().filter(|it| !settled.contains(&(&it.0, Question::Target)));
+        records.extend(
+            written.map(|(path, now)| Record::Guarded(place_of(&path, disks), Question::Target, now.into())),
+        );
         records
     }
+}
+
+/// Whether any of the sections that are open at a checkpoint has a lock with which programs take turns.
+pub fn has_turn_at(log: &UndoLog, checkpoint: CheckpointId) -> bool {
+    log.records_after(checkpoint).any(|it| matches!(it, Record::TakenInTurn))
 }
 
 /// When the first of the sections began that are open at a checkpoint, by the clock of the machine with these disks. Another machine has
@@ -244,6 +270,8 @@ pub fn changed_in(looks: &[Guarded]) -> Vec<PathBuf> {
 
 /// Fails if another program has changed an answer that falls to this member. The job's `outputs` change by themselves.
 ///
+/// Once the job's changes are undone, a file that only it had added to must have its old length.
+///
 /// What a lost machine has found may be on a disk that others share, so the first member compares that too.
 pub fn check(
     Heritage { undo, manifest }: &Heritage,
@@ -269,15 +297,26 @@ pub fn check(
                 without_links(path, if *question == Question::Target { *question } else { Question::Name });
             !unguarded.contains(&**path) && !outputs.contains(&name) && !own.has_name(&name)
         };
+        let is_others =
+            |path: &PathBuf| is_others(path) || !own.will_put_back(path) && has_grown_anew(undo, path, then);
         let is_lost = |disks| members.iter().all(|it| it.disks != disks) && !is_machines_own(place.path());
         if place.disks.is_none_or(|disks| disks == me.disks || me == members[0] && is_lost(disks))
             && let Some(path) = changes(place.path(), *question, then).into_iter().find(is_others)
         {
             return Err(format!(
-                "{} has changed since the program looked there under a lock, which another may have had meanwhile; the files are left as they are",
+                "{} has changed since the program used it under a lock, which another may have had meanwhile; the files are left as they are",
                 path.display()
             ));
         }
     }
     Ok(())
+}
+
+/// Whether a file is longer than it was `then`, though it still had that length when the job next changed it.
+fn has_grown_anew(log: &UndoLog, path: &Path, then: &Answer) -> bool {
+    let first = log.records().find(|it| matches!(it, Record::Name(place, _) if place.path() == path));
+    let (Some(Record::Name(_, Was::File(found, _))), Answer::Found { length, .. }) = (first, then) else {
+        return false;
+    };
+    found == length && fs::metadata(path).is_ok_and(|it| it.len() > *length)
 }

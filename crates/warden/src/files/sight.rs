@@ -27,7 +27,7 @@ pub fn obstacle(pid: u32, change: &Change) -> Option<&'static str> {
 fn obstacle_now(pid: u32, change: &Change) -> Option<&'static str> {
     let is_hidden = match change {
         Change::Look(_) | Change::Read(_) | Change::Follow(_) | Change::Lock(..) => return None,
-        Change::Spawn | Change::Mapping(..) | Change::Irreversible(_) => return None,
+        Change::Spawn | Change::Mapping(..) | Change::Pointing(_) | Change::Irreversible(_) => return None,
         Change::InheritedOffset(..) => false,
         Change::Bytes(file, _) | Change::Append(file, _) => is_nameless(pid, *file),
         Change::Creation(name) | Change::Directory(name) | Change::Mode(name) | Change::Removal(name) => {

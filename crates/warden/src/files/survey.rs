@@ -246,7 +246,11 @@ impl Survey {
             record.place().map_or(
                 matches!(
                     record,
-                    Record::Childs(..) | Record::Filled(_) | Record::Tally(_) | Record::Tallied(..)
+                    Record::Childs(..)
+                        | Record::Filled(_)
+                        | Record::Pointing(_)
+                        | Record::Tally(_)
+                        | Record::Tallied(..)
                 ),
                 |it| own.contains(it),
             )

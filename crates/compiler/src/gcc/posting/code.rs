@@ -18,6 +18,8 @@ pub struct Code<'a> {
     /// By their first parts.
     functions: Vec<(usize, Function<'a>)>,
     escapes: Escapes<'a>,
+    /// The symbols that stand for others.
+    aliases: Vec<&'a str>,
 }
 
 #[derive(Default)]
@@ -64,7 +66,15 @@ impl<'a> Code<'a> {
             function.has_frame_pointer |= part.starts_with("#(insn/f") && part.contains("\tmovq\t%rsp, %rbp");
         }
         let patterns = parts.iter().map(|_| OnceCell::new()).collect();
-        Self { parts, patterns, labels, functions, escapes: Escapes::new(statements) }
+        let alias =
+            |part: &&'a str| Some(regex!(r"^\t\.(?:set|weakref)\t([^,]+),").captures(part)?.get(1)?.as_str());
+        let aliases = parts.iter().filter_map(alias).collect();
+        Self { parts, patterns, labels, functions, escapes: Escapes::new(statements), aliases }
+    }
+
+    /// Whether the base of an address may have a symbol that stands for another.
+    pub fn may_be_alias(&self, base: &str) -> bool {
+        self.aliases.iter().any(|it| base.contains(it))
     }
 
     fn function(&self, at: usize) -> &Function<'a> {

@@ -271,10 +271,13 @@ impl<'e, 'a> Prover<'e, 'a> {
 
     /// Whether two targets cannot overlap.
     fn are_apart(&self, path: &Path<'e, 'a>, one: Value<'e, 'a>, other: Value<'e, 'a>) -> bool {
-        let is_global = |memory| !path.address(memory).0.contains('%');
+        let has_own_symbol = |memory| {
+            let (base, _) = path.address(memory);
+            !base.contains('%') && !self.code.may_be_alias(&base)
+        };
         match overlap(path, one, other) {
             Some(overlaps) => !overlaps,
-            None => is_global(one) && is_global(other),
+            None => has_own_symbol(one) && has_own_symbol(other),
         }
     }
 }

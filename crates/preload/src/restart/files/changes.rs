@@ -104,6 +104,12 @@ pub(super) fn reading(call: SystemCall) -> Option<Change> {
     Some(if is_read { Change::Read(name) } else { Change::Follow(name) })
 }
 
+/// What the symbolic link says that a call makes.
+pub(super) fn pointing(call: SystemCall) -> Option<Change> {
+    let text = matches!(call.number, SYS_symlink | SYS_symlinkat).then(|| call.text(0))??;
+    Some(Change::Pointing(OsStr::from_bytes(text.to_bytes()).into()))
+}
+
 fn is_link(Name { directory, path, .. }: &Name) -> bool {
     let directory = if *directory < 0 { rustix::fs::CWD } else { borrow(*directory) };
     statat(directory, path, AtFlags::SYMLINK_NOFOLLOW)

@@ -180,7 +180,8 @@ fn make(call: SystemCall) -> Result<usize, Errno> {
             return Ok(0);
         }
         let read = || is_programs.then(|| reading(call)).flatten();
-        let changes = || use_of_extras(call).chain(read()).chain(change_of(call));
+        let changes =
+            || use_of_extras(call).chain(read()).chain(changes::pointing(call)).chain(change_of(call));
         let (mut attempt, mut marked, mut write, mut detour) = (None, None, None, Default::default());
         let announce = |change: Change| {
             let is_reading = matches!(change, Change::Read(_));

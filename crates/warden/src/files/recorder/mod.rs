@@ -378,6 +378,9 @@ impl Recorder {
             Change::Mapping(name, end) => {
                 any(&name).iter().for_each(|path| self.note_mapping(worker, path, end))
             }
+            Change::Pointing(text) => {
+                self.records.extend((!self.has_given_up).then_some(Record::Pointing(text)))
+            }
             Change::Irreversible(what) => self.give_up(what),
             Change::Spawn if !self.reruns_children => self.give_up(RAN_A_CHILD.into()),
             Change::Spawn => {

@@ -34,9 +34,13 @@ impl Recorder {
         // All workers stand still.
         self.promptly_hashed = PROMPT_BYTES;
         self.sections.forget_open();
+        let founder = self.interval.founder;
+        let waiters = std::cell::LazyCell::new(|| locks::waiters(founder));
         for (worker, pid) in workers {
             self.note_workplace(pid);
-            self.records.extend(self.sections.beginning(worker, (self.disks, pid)));
+            let is_awaited =
+                |lock: &_| self.locks.is_awaited(lock) || self.locks.is_contended(lock, &waiters);
+            self.records.extend(self.sections.beginning(worker, (self.disks, pid), is_awaited));
             let viewed = crate::process::viewed_files(pid);
             open_inputs(pid, written)
                 .chain(viewed)

@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 /// The first append to a file is taken for a contended one if it has no more bytes than this.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -78,7 +79,8 @@ impl Recorder {
             _ => (None, 0..0),
         };
         let (writes, mut slip) = (!matches!(change, Change::Mode(_)), None);
-        let work = kind_of(&writer.source, bytes.clone(), matches!(change, Change::Append(..)));
+        let appends = matches!(change, Change::Append(..));
+        let work = kind_of(&writer.source, bytes.clone(), appends);
         self.note_change(worker, pid, change);
         if let Some((path, source)) = &file {
             // Other calls may ask for far more than they will write.
@@ -99,6 +101,10 @@ impl Recorder {
                 self.once_empty
                     .extend((found.length == 0 && bytes.start == 0 && is_alone()).then_some(found.birth));
                 self.save(&path, 0..0);
+            }
+            if work.is_some() && self.known.contains_key(&path) && (appends || !self.has_made(&path, &found))
+            {
+                self.sections.turns.note_write(&path, appends.then(|| bytes.clone()), SystemTime::now());
             }
             if let Some(known) = self.known.get_mut(&path) {
                 let mount = *known.mount.get_or_insert_with(|| mount_of(&source));
