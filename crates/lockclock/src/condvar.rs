@@ -57,8 +57,7 @@ impl Condvar {
     fn notify(&self, all: bool) {
         let publish = || _ = runtime::call(Call::Publish).expect("a publication is never refused");
         // SAFETY: the word has no other use.
-        unsafe { runtime::conds::before_signal(self.0.as_ptr(), publish) };
-        runtime::call(Call::Signal { cond: self.id(), all, publishes: true })
+        unsafe { runtime::conds::signal((self.id(), self.0.as_ptr()), all, publish, runtime::call) }
             .expect("a signal is never refused");
     }
 

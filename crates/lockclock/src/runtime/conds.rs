@@ -4,12 +4,13 @@
 //! section may last for ever. Waiters therefore leave their mutex's name in the variable.
 //!
 //! Why it is safe. The name is stored under that mutex, before the wait saves the section. So whoever has learnt that a thread waits finds it.
+//! A thread that finds no name may yet have a waiter, under a mutex that it has never held. So its signal counts only if the queue is empty.
 
 use super::{inspect, is_another_threads_turn, is_own, out_of_turn, welcome};
 use lockclock_memory::Address;
-use lockclock_protocol::LockId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Outcome, Refusal};
 use lockclock_protocol::job::Consistency;
+use lockclock_protocol::{CondId, LockId};
 
 fn signals_publish() -> bool {
     welcome().job.consistency == Consistency::Release
@@ -29,21 +30,32 @@ pub unsafe fn note_wait(word: *mut u64, lock: LockId) {
     }
 }
 
-/// Has this thread `publish` before it signals, if it must. Outside sections the signal does that itself.
+/// Wakes one waiter or `all`, by way of `call`. It has this thread `publish` first, if it must. Outside sections the signal does that itself.
 ///
 /// # Safety
 /// As above.
-pub unsafe fn before_signal(word: *const u64, publish: impl FnOnce()) {
-    if !signals_publish() || inspect(|worker| worker.held().next().is_none()) {
-        return;
+pub unsafe fn signal(
+    (cond, word): (CondId, *const u64),
+    all: bool,
+    publish: impl FnOnce(),
+    call: impl Fn(Call) -> Outcome,
+) -> Outcome {
+    if signals_publish() && inspect(|worker| worker.held().next().is_some()) {
+        // SAFETY: the caller's promise.
+        let lock = LockId(Address(unsafe { word.read() }));
+        if lock.0.0 == 0 {
+            match call(Call::SignalNobody(cond)) {
+                Err(Refusal::Busy) => {}
+                outcome => return outcome,
+            }
+        }
+        if inspect(move |worker| worker.holds(lock)) && is_own(lock) {
+        } else if is_another_threads_turn() {
+            // That thread may be waiting for whoever is woken.
+            out_of_turn::make(&Call::Publish);
+        } else {
+            publish();
+        }
     }
-    // SAFETY: the caller's promise.
-    let lock = LockId(Address(unsafe { word.read() }));
-    if lock.0.0 == 0 || inspect(move |worker| worker.holds(lock)) && is_own(lock) {
-    } else if is_another_threads_turn() {
-        // That thread may be waiting for whoever is woken.
-        out_of_turn::make(&Call::Publish);
-    } else {
-        publish();
-    }
+    call(Call::Signal { cond, all, publishes: true })
 }

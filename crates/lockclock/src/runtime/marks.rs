@@ -123,7 +123,7 @@ impl Marks {
                 State::Wait(self.cond)
             }
             Call::Sleep(_) => State::Wait(self.cond),
-            Call::Signal { cond, .. } => State::Signal(cond.0.0),
+            Call::Signal { cond, .. } | Call::SignalNobody(cond) => State::Signal(cond.0.0),
             Call::Publish
             | Call::Show
             | Call::PublishAroundSections

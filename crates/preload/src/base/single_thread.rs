@@ -249,7 +249,7 @@ fn elide_in_any_case(call: &Call) -> Option<Outcome> {
         Call::Unlock(lock) | Call::UnlockOwn(lock) => ELIDED.with(|elided| {
             elided.iter().rposition(|&held| held == lock).map(|index| _ = elided.remove(index))
         })?,
-        Call::Signal { .. } | Call::Publish => {}
+        Call::Signal { .. } | Call::SignalNobody(_) | Call::Publish => {}
         _ => return None,
     }
     if let Call::Unlock(_) = call {

@@ -77,8 +77,7 @@ unsafe fn await_signal(variable: Cond, mutex: Mutex, deadline: Option<Deadline>)
 /// `cond` must be a shared variable.
 unsafe fn signal(cond: Cond, all: bool) -> c_int {
     // SAFETY: the caller's promise.
-    unsafe { conds::before_signal(mutex_of(cond), publish) };
-    status(synchronise(Call::Signal { cond: CondId(name_of(cond)), all, publishes: true }))
+    status(unsafe { conds::signal((CondId(name_of(cond)), mutex_of(cond)), all, publish, synchronise) })
 }
 
 /// The clock of a variable that may be private, and so libc's.

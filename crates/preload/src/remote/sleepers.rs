@@ -250,7 +250,11 @@ fn bind(binder: WorkerId) -> Option<Sleep> {
 fn make_unless_elided(call: Call, deadline: Option<Deadline>) -> Outcome {
     match call {
         Call::Lock(lock) | Call::TryLock(lock) if commons::is_programs(lock) => rely_again(),
-        Call::Signal { cond, .. } if CENSUS.with(|census| census.conds.contains(&cond)) => release_others(),
+        Call::Signal { cond, .. } | Call::SignalNobody(cond)
+            if CENSUS.with(|census| census.conds.contains(&cond)) =>
+        {
+            release_others()
+        }
         _ => {}
     }
     let ends_section =

@@ -27,6 +27,8 @@ impl Conds {
                     .drain(..woken)
                     .for_each(|(node, worker, wait)| cx.send(node, Message::Wake(worker, wait)));
             }
+            ToCondHome::Look(worker) if !queue.is_empty() => cx.send(from, Message::FoundWaiter(worker)),
+            ToCondHome::Look(_) => {}
         }
         if queue.is_empty() {
             self.0.remove(&cond);
@@ -55,6 +57,8 @@ pub(crate) struct Waiter {
     /// Some other worker has died since this one's last wait ended. It may have swallowed a signal, or owed one,
     /// and this one may have looked just too early to see the death. So this one's next wait ends by itself.
     alarmed: bool,
+    /// Its last look into a queue has found somebody there.
+    pub has_found_waiter: bool,
 }
 
 impl Waiter {

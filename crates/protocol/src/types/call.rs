@@ -79,6 +79,8 @@ pub enum Call {
         /// False for the runtime's own signals, as in [`Call::Wait`].
         publishes: bool,
     },
+    /// Stands for a signal if nobody waits. Otherwise it wakes nobody, and gives [`Refusal::Busy`].
+    SignalNobody(CondId),
     /// Passes on all that the worker wrote or was shown. Its open sections are saved so far, unless the job
     /// [outlives](super::job::Job::outlives) it: then their writes are held back, and whoever uses those waits.
     Publish,

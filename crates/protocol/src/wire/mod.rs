@@ -73,6 +73,8 @@ pub enum Message {
     Cond(RequestId, CondId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
     Wake(WorkerId, WaitId),
+    /// The queue into which this worker [looks](ToCondHome::Look) is not empty.
+    FoundWaiter(WorkerId),
     /// To these locks' home: write their bytes back into their pages, through these clocks at least.
     WriteBack(RequestId, Vec<(LockId, Clock)>),
     /// The pending request is complete.
@@ -172,6 +174,8 @@ pub enum ToCondHome {
         /// All.
         all: bool,
     },
+    /// First tell this worker if anybody waits.
+    Look(WorkerId),
 }
 
 /// To the registry's primary.

@@ -60,7 +60,7 @@ impl Message {
             }
             Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
-            Self::Cond(..) | Self::Wake(..) => Purpose::Conditions,
+            Self::Cond(..) | Self::Wake(..) | Self::FoundWaiter(_) => Purpose::Conditions,
             Self::Copy(
                 _,
                 ToCopy::Append(..) | ToCopy::Deposit(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_),

@@ -461,6 +461,7 @@ impl Oracle {
                 self.wake(id, cond, outcome.is_ok());
             }
             (Call::Signal { .. }, Ok(Answer::Done)) => {}
+            (Call::SignalNobody(_), Ok(Answer::Done) | Err(Refusal::Busy)) => {}
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::UnlockOwn(_), Ok(Answer::Done)) => self.confirm(id),
             (Call::Stay | Call::Foresee(_) | Call::LeaveToOuter { .. }, Ok(Answer::Done)) => {}

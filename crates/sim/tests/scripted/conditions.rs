@@ -2,10 +2,10 @@
 
 use crate::story::{Story, TIMEOUT, after, write};
 use lockclock_memory::Address;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Answer, Call, Refusal};
 use lockclock_protocol::job::Regime;
 use lockclock_protocol::{CondId, LockId};
-use lockclock_sim::program::Thread;
+use lockclock_sim::program::{Patience, Thread};
 
 /// The machine of the mutex and the variable. It has no worker.
 const HOME: u16 = 4;
@@ -118,4 +118,18 @@ fn what_a_mutex_has_handed_over_is_there_for_the_lock_that_takes_it_on() {
         write(&t, other, after(x, 8), 0x0102).await;
     });
     assert_eq!(story.reads(2, other, after(x, 8)), 0x0102);
+}
+
+#[test]
+fn a_signal_for_nobody_is_refused_while_somebody_waits_and_wakes_nobody() {
+    let (mut story, monitor) = stage(false);
+    let look = async move |t: &Thread| t.call(Call::SignalNobody(monitor.cond), Patience::Endless).await;
+    story.does(1, async move |t| assert_eq!(look(&t).await, Ok(Answer::Done)));
+    let waiter = story.blocks(0, async move |t| monitor.wait_and_unlock(&t).await);
+    for _ in 0..2 {
+        story.does(1, async move |t| assert_eq!(look(&t).await, Err(Refusal::Busy)));
+    }
+    story.does(1, async move |t| monitor.lock_and_signal(&t).await);
+    story.finishes(waiter);
+    story.does(1, async move |t| assert_eq!(look(&t).await, Ok(Answer::Done)));
 }

@@ -60,6 +60,8 @@ pub(crate) enum Task {
     Publishing(Sequel),
     /// For its pending requests, after which it is answered.
     PendingRequests,
+    /// The same, and it is refused if a condition variable's home has [found a waiter](crate::wire::Message::FoundWaiter).
+    LookForWaiter,
     Sleep(WaitId),
     /// For its pending requests, one of which takes it out of a condition variable's queue.
     Dequeue(WaitId),

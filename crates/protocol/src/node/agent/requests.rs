@@ -119,6 +119,11 @@ impl Agent {
             Request::Signal { cond, all } => {
                 self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx)
             }
+            Request::SignalNobody(cond) => {
+                client.waiter.has_found_waiter = false;
+                cx.send_request(worker, |id| Message::Cond(id, cond, ToCondHome::Look(worker)));
+                client.task = Task::LookForWaiter;
+            }
             Request::Publish { write_back, within } => {
                 let (occasion, sequel) = (Occasion::Other, Sequel::Answer);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel })
