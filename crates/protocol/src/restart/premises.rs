@@ -28,7 +28,9 @@ pub struct Premises {
     pub unsteady: BTreeSet<Place>,
     /// The last answer to what it has asked about other names. These count only once it has ended.
     pub looks: BTreeMap<(Place, Question), Answer>,
-    /// The files that its first command was given open for reading, by machine and descriptor. So do these.
+    /// What the symbolic links have said that it has followed or read. So do these.
+    pub links: BTreeMap<Place, OsString>,
+    /// The files that its first command was given open for reading, by machine and descriptor. And these.
     pub given: BTreeMap<(u16, i32), Version>,
     /// Whether it may have taken in or written what is not listed here, as by a child. And this.
     pub has_unknown_inputs: bool,
@@ -52,6 +54,7 @@ impl Premises {
         self.has_unknown_inputs |= other.has_unknown_inputs;
         self.unsteady.extend(other.unsteady);
         self.looks.extend(other.looks);
+        self.links.extend(other.links);
         self.given.extend(other.given);
         self.targets.extend(other.targets);
         self.variables.extend(other.variables);

@@ -5,13 +5,16 @@
 
 use super::given;
 use super::looks::{answer_of, list};
-use super::premises::{self, is_among_users_files};
+use super::premises::{self, may_be_input};
 use super::written::may_differ;
 use crate::process::hash_of;
+use lockclock_launch::nodes::environment;
 use lockclock_launch::setting::Setting;
-use lockclock_protocol::restart::{Answer, Driver, Heritage, Manifest, Place, Question};
+use lockclock_node::program::{Linked, find_program_on, linked_libraries};
+use lockclock_protocol::restart::{Answer, Driver, Heritage, Manifest, Place, Premises, Question};
 use lockclock_sys::warden::Measure;
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -48,6 +51,13 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
             let found = libraries.find(|(place, then)| hash_of(&place.path).ok() != Some(**then));
             found.map(|it| it.0.path().into())
         })
+        .or_else(|| (term.place() == 0).then(|| other_library(setting, then))?)
+        .or_else(|| {
+            let is_turned = |(place, text): &(&Place, &OsString)| {
+                is_here(place) && !fs::read_link(place.path()).is_ok_and(|now| now == **text)
+            };
+            then.links.iter().find(is_turned).map(|it| it.0.path().into())
+        })
         .or_else(|| outputs.find(|(place, it)| is_changed(place.path(), it)).map(|it| it.0.path().into()))
         .or_else(|| {
             let found = looks.find(|((place, question), it)| differs(place.path(), *question, it, &own));
@@ -58,6 +68,18 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
         None => premises::changed_variable(term, setting, heritage)
             .map(|name| format!("the variable {} has changed", name.display())),
     }
+}
+
+/// A library of the user's that the loader would take now and did not then, or the other way round.
+fn other_library(setting: &Setting, then: &Premises) -> Option<PathBuf> {
+    let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]).ok()?;
+    let paths =
+        linked_libraries(&program, environment(setting)).ok()?.into_iter().filter_map(|it| match it {
+            Linked::Found(path) => path.canonicalize().ok().filter(|it| premises::is_users_code(it)),
+            Linked::Missing(_) => None,
+        });
+    let now = BTreeSet::from_iter(paths);
+    now.symmetric_difference(&then.libraries.keys().map(|it| it.path().into()).collect()).next().cloned()
 }
 
 /// A source that cannot be read any more, or an argument that has led to one and leads nowhere.
@@ -90,7 +112,7 @@ fn differs(path: &Path, question: Question, then: &Answer, own: &BTreeSet<&Path>
     if let Answer::Entries(then) = then {
         let Ok(now) = list(path) else { return true };
         let names = then.keys().chain(now.keys()).filter(|&it| then.contains_key(it) != now.contains_key(it));
-        return names.map(|it| path.join(it)).any(|it| is_among_users_files(&it) && !own.contains(&*it));
+        return names.map(|it| path.join(it)).any(|it| may_be_input(&it) && !own.contains(&*it));
     }
     let measure =
         |it: Metadata| Measure { mode: it.mode(), length: it.len(), modified: (it.mtime(), it.mtime_nsec()) };

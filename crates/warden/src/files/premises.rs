@@ -100,6 +100,7 @@ pub fn gather(
         gatherer.add_readings(undo);
         gatherer.drop_unsteady(manifest.cost.count as usize, has_new_child);
         gatherer.add_looks(undo);
+        gatherer.add_links(undo);
         premises.libraries = earlier.libraries.clone();
         premises.libraries.extend(libraries(setting, undo));
     }
@@ -131,13 +132,16 @@ fn is_unwatched_child(record: &Record) -> bool {
 fn libraries(setting: &Setting, undo: &UndoLog) -> Vec<(Place, [u8; 32])> {
     let program = find_program_on(&setting.variable("PATH").unwrap_or_default(), &setting.program[0]);
     let program = program.ok().and_then(|it| it.canonicalize().ok());
-    let is_ours = |it: &Path| it.file_name().is_some_and(|name| is_listed("liblockclock*", name.as_bytes()));
-    let counts = |it: &Path| may_be_input(it) && !is_ours(it) && program.as_deref() != Some(it);
+    let counts = |it: &Path| is_users_code(it) && program.as_deref() != Some(it);
     let library = |record: &Record| match record {
         Record::Code(place, hash) if counts(place.path()) => Some((place.clone(), *hash)),
         _ => None,
     };
     undo.records().filter_map(library).collect()
+}
+
+pub(super) fn is_users_code(path: &Path) -> bool {
+    may_be_input(path) && !path.file_name().is_some_and(|name| is_listed("liblockclock*", name.as_bytes()))
 }
 
 /// One member at one checkpoint.
@@ -279,11 +283,29 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
         self.premises.sources = sources;
     }
 
+    /// A link that the job has changed itself is among its outputs.
+    fn add_links(&mut self, undo: &UndoLog) {
+        let new = undo.outstanding().filter_map(|record| match record {
+            Record::Link(place, text, _) if may_be_input(place.path()) => Some((place, text)),
+            _ => None,
+        });
+        for (place, text) in self.earlier.links.iter().chain(new) {
+            if self.own.has_logged(place.path()) || self.own.children.have_left(place.path()) {
+                continue;
+            } else if self.premises.links.len() >= MAX_LOOKS {
+                self.premises.has_unknown_inputs = true;
+            } else if self.premises.links.entry(place.clone()).or_insert(text.clone()) != text {
+                // The job has seen two, and a new run would not.
+                self.premises.has_unknown_inputs = true;
+            }
+        }
+    }
+
     fn add_looks(&mut self, undo: &UndoLog) {
         let earlier = self.earlier.looks.iter().map(|((place, question), answer)| (place, *question, answer));
         let new = undo.outstanding().filter_map(|record| match record {
             Record::Looked(it)
-                if is_among_users_files(it.place.path())
+                if may_be_input(it.place.path())
                     && (it.seen.disks == self.disks || (self.answers_for)(&it.place)) =>
             {
                 Some((&it.place, it.question, &it.answer))
@@ -300,7 +322,7 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
         // Another may deliver again what the job has used up.
         let mut freed = undo.places();
         freed.retain(|it| {
-            (self.answers_for)(it) && is_among_users_files(it.path()) && matches!(look(it.path()), Ok(None))
+            (self.answers_for)(it) && may_be_input(it.path()) && matches!(look(it.path()), Ok(None))
         });
         self.premises.looks.extend(freed.into_iter().map(|it| ((it, Question::Name), Answer::Missing)));
         let size = |it: &Answer| if let Answer::Entries(all) = it { all.len() } else { 1 };
@@ -405,18 +427,13 @@ fn is_named(path: &Path, premises: &Premises, now: &Targets) -> bool {
 }
 
 /// Whether it is neither installed nor among what tools keep for themselves. The working directory may lie among those.
-fn may_be_input(path: &Path) -> bool {
+pub(super) fn may_be_input(path: &Path) -> bool {
     let is_tools_in_shared =
         |(folder, name)| is_listed(SHARED_WITH_TOOLS, folder) && is_listed(OF_TOOLS_IN_SHARED, name);
     !own_parts(path).any(|it| is_listed(OF_TOOLS, it))
         && !own_parts(path).zip(own_parts(path).skip(1)).any(is_tools_in_shared)
         && !is_pythons(path)
         && !is_installed(path)
-}
-
-/// The same for a name that was only looked at. Any tool may look for what it has cached.
-pub(super) fn is_among_users_files(path: &Path) -> bool {
-    may_be_input(path) && !own_parts(path).any(|it| is_listed(SHARED_WITH_TOOLS, it))
 }
 
 /// Those that a path does not share with the working directory.
