@@ -352,8 +352,9 @@ impl Machine {
 
     fn check_others(&self, duty: &Duty, heritage: &Heritage) -> Result<(), String> {
         files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)?;
+        files::check_plan(duty)?;
         files::check_nothing_is_taken(duty, &heritage.undo, self.term.me())?;
-        files::check_plan(duty)
+        files::check_new_links(duty)
     }
 
     /// Tells the recorder of the files that the job has `written`, of which this machine looks after some.

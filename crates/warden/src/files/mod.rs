@@ -65,7 +65,7 @@ pub use inputs::may_open_files_change;
 pub use inputs::{check_inputs, to_be_remade};
 pub use links::check_links;
 pub use names::{is_local, resolve};
-pub use plan::{check_nothing_is_taken, check_plan};
+pub use plan::{check_new_links, check_nothing_is_taken, check_plan};
 pub use recorder::Recorder;
 pub use restored::check_restored;
 pub use survey::{Duty, STARTED, Survey};

@@ -24,24 +24,20 @@ struct Plan<'a> {
     /// Those under which the job may have put something, and the things that it has found under any.
     filled: BTreeSet<&'a Path>,
     found: BTreeSet<Birth>,
-    /// What the symbolic links say that it may have made, or has found.
-    texts: BTreeSet<&'a Path>,
     children: Children<'a>,
 }
 
 /// Fails if the undoing would come to a name that it cannot put back.
 pub fn check_plan(duty: &Duty) -> Result<(), String> {
-    let (mut filled, mut found, mut texts) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut filled, mut found) = (BTreeSet::new(), BTreeSet::new());
     for record in &duty.records {
         match record {
             Record::Filled(path) => _ = filled.insert(path.as_ref()),
-            Record::Vacated { birth, .. } | Record::Linked(_, birth) => _ = found.insert(*birth),
-            Record::Pointing(text) | Record::Name(_, Was::Link(text)) => _ = texts.insert(text.as_ref()),
+            Record::Vacated { birth, .. } => _ = found.insert(*birth),
             _ => {}
         }
     }
-    let plan =
-        Plan { duty, earliest: duty.earliest(), filled, found, texts, children: Children::of(&duty.records) };
+    let plan = Plan { duty, earliest: duty.earliest(), filled, found, children: Children::of(&duty.records) };
     plan.earliest.iter().try_for_each(|(path, was)| {
         plan.check(path, was).map_err(|why| {
             format!(
@@ -50,6 +46,30 @@ pub fn check_plan(duty: &Duty) -> Result<(), String> {
             )
         })
     })
+}
+
+/// Fails if the undoing would remove a symbolic link that says what the job has neither written nor found.
+pub fn check_new_links(duty: &Duty) -> Result<(), String> {
+    let (mut texts, mut found, children) = (BTreeSet::new(), BTreeSet::new(), Children::of(&duty.records));
+    for record in &duty.records {
+        match record {
+            Record::Pointing(text) | Record::Name(_, Was::Link(text)) => _ = texts.insert(Path::new(text)),
+            Record::Vacated { birth, .. } | Record::Linked(_, birth) => _ = found.insert(*birth),
+            _ => {}
+        }
+    }
+    let is_others = |path: &&Path| {
+        fs::read_link(path).is_ok_and(|it| !texts.contains(&*it))
+            && path.symlink_metadata().is_ok_and(|it| !found.contains(&birth_of(&it)))
+            && !children.have_replaced(path)
+    };
+    match duty.earliest().into_keys().filter(|_| !duty.is_begun && !duty.is_trusted).find(is_others) {
+        Some(path) => Err(format!(
+            "{} cannot be put back: another program has turned that link; the files are left as they are",
+            duty.wings.public(path).display()
+        )),
+        None => Ok(()),
+    }
 }
 
 fn is_restored(path: &Path, now: Option<&Metadata>, was: &Was) -> bool {
@@ -95,7 +115,6 @@ impl Plan<'_> {
         self.duty.is_trusted
             || self.duty.is_begun
             || self.filled.contains(path)
-                && fs::read_link(path).ok().is_none_or(|it| self.texts.contains(&*it))
             || self.found.contains(&birth_of(now))
             || self.children.have_replaced(path)
     }

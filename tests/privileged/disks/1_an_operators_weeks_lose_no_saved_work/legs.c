@@ -1,5 +1,5 @@
 /* A job of three legs. Each reads `model` anew, prints a line, and appends that to `result`, which the first empties.
- * Between two legs it waits for a file in `.cache`, which counts as no input. */
+ * Between two legs it waits for a file in `.nv`, which is a tool's folder and so has no inputs. */
 #include <stdio.h>
 #include <unistd.h>
 
@@ -18,7 +18,7 @@ int main(void) {
         file = fopen("result", leg == 1 ? "w" : "a");
         if (!file || fputs(text, file) < 0 || fclose(file) || fputs(text, stdout) < 0 || fflush(stdout)) return 3;
         fprintf(stderr, "after %d\n", leg);
-        snprintf(text, sizeof text, ".cache/%d", leg);
+        snprintf(text, sizeof text, ".nv/%d", leg);
         while (leg < 3 && access(text, F_OK)) usleep(10000);
     }
 }
