@@ -48,6 +48,30 @@ pub fn check_plan(duty: &Duty) -> Result<(), String> {
     })
 }
 
+/// Fails if the undoing would remove a symbolic link that says what the job has neither written nor found.
+pub fn check_new_links(duty: &Duty) -> Result<(), String> {
+    let (mut texts, mut found, children) = (BTreeSet::new(), BTreeSet::new(), Children::of(&duty.records));
+    for record in &duty.records {
+        match record {
+            Record::Pointing(text) | Record::Name(_, Was::Link(text)) => _ = texts.insert(Path::new(text)),
+            Record::Vacated { birth, .. } | Record::Linked(_, birth) => _ = found.insert(*birth),
+            _ => {}
+        }
+    }
+    let is_others = |path: &&Path| {
+        fs::read_link(path).is_ok_and(|it| !texts.contains(&*it))
+            && path.symlink_metadata().is_ok_and(|it| !found.contains(&birth_of(&it)))
+            && !children.have_replaced(path)
+    };
+    match duty.earliest().into_keys().filter(|_| !duty.is_begun && !duty.is_trusted).find(is_others) {
+        Some(path) => Err(format!(
+            "{} cannot be put back: another program has turned that link; the files are left as they are",
+            duty.wings.public(path).display()
+        )),
+        None => Ok(()),
+    }
+}
+
 fn is_restored(path: &Path, now: Option<&Metadata>, was: &Was) -> bool {
     match (now, was) {
         (None, _) | (_, Was::Nothing) => now.is_none() && matches!(was, Was::Nothing),
