@@ -224,6 +224,10 @@ pub enum Bug {
     RoundLeavesCellsUnnoticed,
     /// An unlock does not pass on what its worker had stored in cells, outside sections.
     StoreInCellsNotPassedOn,
+    /// Bytes are taken to be in no cell, on the word of an inquiry from before their worker synchronised.
+    OldInquiryTrusted,
+    /// A worker goes ahead of its booking, though the bytes are known to be another's.
+    BookingOfAnothersCellNotAwaited,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A node fetches nothing while it waits for a busy lock.

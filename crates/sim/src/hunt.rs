@@ -149,6 +149,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::ForgottenBlockAwaited,
     Bug::GivenUpPagesForgotten,
     Bug::EarlyTokenTaken,
+    Bug::OldInquiryTrusted,
+    Bug::BookingOfAnothersCellNotAwaited,
     Bug::CellGoesToAnotherLock,
     Bug::OneTokenOpensACell,
     Bug::OneLockCarriesACell,

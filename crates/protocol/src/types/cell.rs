@@ -1,7 +1,7 @@
 //! The *cells* of a *sealed* page, which has too many locks' bytes to tell every node of each [span](super::binding).
 //!
-//! No node may use a byte of such a page until it knows of a cell there that allows it. So a new cell needs no notice: a worker's first
-//! use *books* the bytes at their home, which answers with all that its node has not yet heard.
+//! A node takes no byte of such a page for unbound just because it knows of no cell there. So a new cell needs no notice: a worker's first
+//! use *books* the bytes at their home, which answers with all the cells that its node has not yet heard of.
 //!
 //! A section may hold several locks, and nothing says which of them guards a byte. So a cell is bound to all of them, and each later use
 //! narrows that *lockset* to the locks that it holds too, as in Eraser.
@@ -41,8 +41,6 @@ pub struct Cell {
     pub span: Span,
     /// Whose.
     pub users: Users,
-    /// The page's count of changes to its cells, when this one last changed.
-    pub version: u64,
 }
 
 /// A worker's wish to use some bytes of a sealed page.
@@ -54,8 +52,37 @@ pub struct Booking {
     pub span: Span,
     /// The locks that it holds.
     pub held: Lockset,
-    /// Its node knows the page's cells through this version.
-    pub known: u64,
+}
+
+/// A node's question about a block's sealed pages.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Counts the node's inquiries.
+    pub number: u64,
+    /// The pages, each with the version through which the node knows its cells.
+    pub known: Vec<(Page, u64)>,
+    /// This is made first.
+    pub booking: Option<Booking>,
+}
+
+/// The answer for one of those pages, if it is still sealed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellNews {
+    /// The page.
+    pub page: Page,
+    /// After the first version, and through the second. Each change to a cell makes one.
+    pub versions: (u64, u64),
+    /// The cells that have changed.
+    pub cells: Vec<Cell>,
+}
+
+/// The bytes that an instruction uses on a sealed page.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operand {
+    /// Which.
+    pub span: Span,
+    /// How often its worker has done anything that could show it another's writes.
+    pub synchronisations: u64,
 }
 
 /// One page's, by their first bytes. None overlaps another, so there are no more than the page has bytes.
@@ -133,10 +160,10 @@ mod tests {
     #[test]
     fn a_run_ends_at_a_hole_or_at_an_unfit_cell() {
         let mut cells = Cells::default();
-        for (start, end, version) in [(0, 2, 1), (2, 4, 0), (4, 6, 1), (6, 8, 1), (8, 9, 1), (10, 12, 1)] {
-            cells.insert(Cell { span: span(start, end), users: Users::All, version });
+        for (start, end) in [(0, 2), (2, 4), (4, 6), (6, 8), (8, 9), (10, 12)] {
+            cells.insert(Cell { span: span(start, end), users: Users::All });
         }
-        let around = |start, end| cells.run_around(span(start, end), |cell| cell.version == 1);
+        let around = |start, end| cells.run_around(span(start, end), |cell| cell.span.start != 2);
         assert_eq!(
             [around(7, 8), around(5, 9), around(0, 1)],
             [span(4, 9), span(4, 9), span(0, 2)].map(Some)

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::registry::Ask;
 use crate::types::call::Question;
-use crate::types::cell::{Booking, Cell, MOST_LOCKS};
+use crate::types::cell::{Booking, Cell, Inquiry, MOST_LOCKS};
 use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, PageMap, Stamp};
 use std::ops::Range;
 
@@ -106,8 +106,9 @@ impl ToPageHome {
             Self::Propose(proposals) => {
                 proposals.iter().all(|it| it.page.block() == block && it.span.is_sound())
             }
-            Self::Book(Booking { page, span, held, .. }) => {
-                page.block() == block && span.is_sound() && held.len() <= MOST_LOCKS
+            Self::Inquire(Inquiry { known, booking, .. }) => {
+                let is_sound = |it: &Booking| it.span.is_sound() && it.held.len() <= MOST_LOCKS;
+                known.iter().is_sorted_by(|one, next| one.0 < next.0) && booking.iter().all(is_sound)
             }
             Self::FirstUse(proposal) => proposal.page.block() == block && proposal.span.is_sound(),
             _ => true,
@@ -130,7 +131,7 @@ impl ToPageUser {
             Self::Fetched(Fetched { changes, bindings, .. }) => {
                 is_of(block, changes) && bindings.iter().all(|binding| binding.span.is_sound())
             }
-            Self::Booked { page, cells, .. } => page.block() == block && cells.iter().all(Cell::is_sound),
+            Self::Cells(_, news) => news.iter().flat_map(|it| &it.cells).all(Cell::is_sound),
             Self::Lost { page, .. } => page.block() == block,
             _ => true,
         }

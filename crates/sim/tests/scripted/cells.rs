@@ -124,13 +124,13 @@ fn a_new_cell_is_booked_once_by_each_node_and_voids_no_copy() {
 fn cells_that_are_first_used_under_several_locks_come_to_their_own() {
     for regime in REGIMES {
         let (mut scene, rows) = (Scene::new(regime()), [SPARE, SPARE + 1, SPARE + 2]);
-        let mut go_round = |scene: &mut Scene| {
+        let go_round = |scene: &mut Scene| {
             for worker in 0..WORKERS {
                 scene.adds(worker, &rows, &rows);
                 rows.iter().for_each(|&row| scene.adds((worker + 1) % WORKERS, &[row], &[row]));
             }
         };
-        assert!(matches!(scene.costs(&mut go_round), [0, 0, _, 0]));
+        assert!(matches!(scene.costs(go_round), [0, 0, _, 0]));
         assert_eq!(scene.costs(go_round), [0; 4]);
     }
 }
@@ -156,6 +156,33 @@ pub fn a_cell_is_seen_under_another_lock() {
     scene.adds(2, &[2], &[0]);
     scene.hands_over(2, 3);
     scene.adds(3, &[0], &[0]);
+}
+
+#[test]
+pub fn a_cell_that_another_node_has_booked_since_is_not_taken_for_free() {
+    let mut scene = scene();
+    scene.adds(1, &[SPARE], &[SPARE]);
+    scene.hands_over(1, 2);
+    scene.adds(2, &[SPARE + 1], &[SPARE]);
+}
+
+#[test]
+pub fn nor_is_one_that_is_known_to_be_another_s() {
+    let mut scene = scene();
+    scene.adds(1, &[SPARE], &[SPARE]);
+    scene.hands_over(1, 2);
+    scene.adds(2, &[SPARE + 1], &[SPARE + 1, SPARE]);
+}
+
+#[test]
+fn a_section_that_books_many_cells_waits_once_and_then_at_its_unlock() {
+    let mut scene = scene();
+    let waits = |story: &Story| {
+        [story.total(|it| it.quiet_waits.for_pages()), story.total(|it| it.quiet_waits.release)]
+    };
+    let before = waits(&scene.story);
+    assert_eq!(scene.costs(|scene| scene.adds(1, &[SPARE], &Vec::from_iter(SPARE..SPARE + 7))), [0, 0, 7, 0]);
+    assert_eq!(waits(&scene.story), before.map(|count| count + 1));
 }
 
 #[test]
@@ -271,7 +298,8 @@ fn a_constant_that_all_sections_read_costs_one_breach() {
             });
         }
     };
-    assert!(matches!(scene.costs(go_round), [..10, ..10, ..20, 1]));
+    let costs = scene.costs(go_round);
+    assert!(matches!(costs, [..10, ..10, ..20, 1]), "{costs:?}");
     assert_eq!(scene.costs(go_round), [0; 4]);
 }
 
@@ -281,7 +309,8 @@ fn the_cells_outlast_a_scan() {
     scene.story.meet(&[0, 1, 2, 3]);
     (0..ROWS).for_each(|row| assert_eq!(scene.gets(0, row), 8 * 0x0101));
     scene.story.meet(&[0, 1, 2, 3]);
-    assert!(matches!(scene.costs(Scene::go_round), [..10, ..10, ..10, 0]));
+    let costs = scene.costs(Scene::go_round);
+    assert!(matches!(costs, [..10, ..10, ..10, 0]), "{costs:?}");
 }
 
 #[test]

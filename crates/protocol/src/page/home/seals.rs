@@ -12,12 +12,12 @@ use super::{AtBlock, Pages};
 use crate::context::Context;
 use crate::replication::chain::Chains;
 use crate::types::binding::{Proposal, Span};
-use crate::types::cell::{Booking, Cell, Cells, Users};
+use crate::types::cell::{Booking, Cell, CellNews, Cells, Inquiry, Users};
 use crate::wire::{PageWrite, Source, ToPageHome, ToPageUser};
 use crate::{Limits, LockId, NodeId};
 use lockclock_memory::{Clock, Page, PageSet};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A page of records that are at least so far apart has room for all their spans.
 const CLOSE_BYTES: u16 = 32;
@@ -25,6 +25,9 @@ const CLOSE_BYTES: u16 = 32;
 const MOST_SAMPLES: usize = 16;
 /// The bytes that a page may turn out to share among its sections, each at the cost of a breach.
 const MOST_CONSTANTS: usize = 16;
+
+/// An answer that has so many cells leaves out its further pages. That of the booking comes first.
+const CELLS_PER_ANSWER: usize = 4096;
 
 /// The locks that must have proposed small spans on a page before it is sealed.
 fn crowd(limits: &Limits) -> usize {
@@ -37,7 +40,10 @@ struct Seal {
     /// Where the last few locks' small spans begin.
     samples: SmallVec<[(LockId, u16); 1]>,
     cells: Cells,
-    version: u64,
+    /// The first byte of the cell that each version has changed. A cell changes only a few times.
+    changes: Vec<u16>,
+    /// The versions before those, whose cells are gone.
+    forgotten: u64,
     /// A bit for each byte that has changed since it was first sealed.
     written: Vec<u64>,
     /// The proposals that have come while it was sealed, for cells that are bound to no lock.
@@ -57,6 +63,7 @@ pub(super) struct Seals {
     pub pages: PageSet,
     /// Those that have had a publication with no notice.
     unnoticed: PageSet,
+    has_crowds: bool,
 }
 
 impl Seal {
@@ -68,8 +75,19 @@ impl Seal {
     }
 
     fn set(&mut self, span: Span, users: Users) {
-        self.version += 1;
-        self.cells.insert(Cell { span, users, version: self.version });
+        self.changes.push(span.start);
+        self.cells.insert(Cell { span, users });
+    }
+
+    fn version(&self) -> u64 {
+        self.forgotten + self.changes.len() as u64
+    }
+
+    fn news(&self, page: Page, known: u64) -> CellNews {
+        let skipped = known.saturating_sub(self.forgotten).min(self.changes.len() as u64);
+        let changed = BTreeSet::from_iter(&self.changes[skipped as usize..]);
+        let cells = changed.into_iter().map(|start| self.cells.0[start].clone()).collect();
+        CellNews { page, versions: (known, self.version()), cells }
     }
 
     /// Makes the bytes fit for the booking, unless some are bound to other locks. Tells whether any were another node's.
@@ -106,22 +124,23 @@ impl Seal {
     /// All that its locks had is now in the page. Bytes that several locks' sections only read, such as a table's size beside the
     /// table, are everyone's from now on. If sections write them, the page has some other use than its cells say.
     fn end_breach(&mut self) {
-        let mut cells = std::mem::take(&mut self.cells);
-        cells.0.retain(|_, cell| match cell.users {
+        let mut cells = Vec::from_iter(std::mem::take(&mut self.cells).0.into_values());
+        cells.retain(|cell| match cell.users {
             Users::Holders(_) => true,
             Users::Node(_) => false,
             Users::All => !self.is_written(cell.span),
         });
-        (self.cells, self.strays) = (cells, 0);
-        let Some(Booking { span, held, .. }) = self.conflict.take() else { return };
-        let contested = Vec::from_iter(self.cells.meeting(span).map(|cell| cell.span));
-        let constants = self.cells.0.values().filter(|cell| cell.users == Users::All).count();
-        if constants < MOST_CONSTANTS && !contested.iter().any(|&span| self.is_written(span)) {
-            contested.into_iter().for_each(|span| self.set(span, Users::All));
-            (self.doubt, self.refusals) = (self.doubt.saturating_sub(1), 0);
-        } else if !held.is_empty() {
-            self.cells = Cells::default();
+        if let Some(Booking { span, held, .. }) = self.conflict.take() {
+            let has_room = cells.iter().filter(|cell| cell.users == Users::All).count() < MOST_CONSTANTS;
+            if has_room && !cells.iter().any(|it| it.span.overlaps(span) && self.is_written(it.span)) {
+                cells.iter_mut().filter(|it| it.span.overlaps(span)).for_each(|it| it.users = Users::All);
+                (self.doubt, self.refusals) = (self.doubt.saturating_sub(1), 0);
+            } else if !held.is_empty() {
+                cells.clear();
+            }
         }
+        (self.forgotten, self.changes, self.strays) = (self.version(), Vec::new(), 0);
+        cells.into_iter().for_each(|cell| self.set(cell.span, cell.users));
     }
 }
 
@@ -144,12 +163,17 @@ impl Seals {
         seal.samples.retain(|(other, _)| *other != lock);
         seal.samples.truncate(MOST_SAMPLES - 1);
         seal.samples.insert(0, (lock, span.start));
-        seal.is_crowded(limits)
+        // A block that has one such page probably holds the rest of its array.
+        seal.is_crowded(limits) || (seal.samples.len() > 1 && self.has_crowds)
     }
 
     pub fn seal(&mut self, page: Page) {
         self.known.entry(page).or_default().written.resize(lockclock_memory::PAGE_SIZE / 64, 0);
-        self.pages |= PageSet::of(page);
+        (self.pages, self.has_crowds) = (self.pages | PageSet::of(page), true);
+    }
+
+    fn sealed(&mut self, page: Page) -> Option<&mut Seal> {
+        self.known.get_mut(&page).filter(|_| self.pages.contains(page))
     }
 
     fn among(&mut self, pages: PageSet) -> impl Iterator<Item = &mut Seal> {
@@ -239,25 +263,34 @@ impl AtBlock<'_> {
         }
     }
 
-    /// If the page is sealed no longer, or this breaches it, the node is told that instead of being answered.
-    pub(super) fn handle_booking(&mut self, from: NodeId, booking: Booking) {
-        let (block, &Booking { page, span, known, .. }) = (self.block, &booking);
-        let (entry, _, cx) = self.parts();
-        let seals = &mut entry.bindings.seals;
-        let Some(seal) = seals.known.get_mut(&page).filter(|_| seals.pages.contains(page)) else { return };
-        if !cx.is_settled() {
-            return entry.handovers.parked.push((from, ToPageHome::Book(booking)));
+    pub(super) fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry) {
+        if !self.cx.is_settled() {
+            return self.entry().handovers.parked.push((from, ToPageHome::Inquire(inquiry)));
         }
+        let Inquiry { number, mut known, booking } = inquiry;
+        known.sort_by_key(|&(page, _)| booking.as_ref().is_none_or(|it| it.page != page));
+        booking.into_iter().for_each(|booking| self.book(from, booking));
+        let (block, seals) = (self.block, &mut self.entry().bindings.seals);
+        let (mut news, mut cells) = (Vec::new(), 0);
+        for (page, known) in known {
+            if let Some(seal) = seals.sealed(page).filter(|_| cells < CELLS_PER_ANSWER) {
+                news.push(seal.news(page, known));
+                cells += news.last().map_or(0, |it| it.cells.len());
+            }
+        }
+        self.cx.tell_page_user(from, block, ToPageUser::Cells(number, news));
+    }
+
+    fn book(&mut self, from: NodeId, booking: Booking) {
+        let pages = PageSet::of(booking.page);
+        let Some(seal) = self.entry().bindings.seals.sealed(booking.page) else { return };
         let Some(were_anothers) = seal.book(from, &booking) else {
             seal.conflict = Some(booking);
-            return self.handle_breach(PageSet::of(page), false);
+            return self.handle_breach(pages, false);
         };
-        let news = seal.cells.0.values().filter(|cell| cell.version > known || cell.span.overlaps(span));
-        let cells = news.cloned().collect();
         planted::bug!(CellSharedWithoutNotice => let were_anothers = false);
         if were_anothers {
-            self.notice_late(PageSet::of(page));
+            self.notice_late(pages);
         }
-        self.cx.tell_page_user(from, block, ToPageUser::Booked { page, span, cells });
     }
 }

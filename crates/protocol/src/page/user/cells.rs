@@ -1,31 +1,64 @@
 //! The [cells](crate::types::cell) that a node has heard of, and the windows that they allow.
 //!
+//! A section that is the first to use a record may book a cell in each of many columns, one after another. So its first booking also
+//! inquires about the blocks that the last such section used. The others then need no answer until the unlock.
+//!
 //! Why it is safe. A sealed page is always [foreign](super::bound), so a worker has only windows there, which close when it next
-//! synchronises. What a node knows of a cell may be old, but never allows more than the cell does now. It outlasts write notices, and goes
-//! with the seal. The bytes themselves come only from a valid copy of the page.
+//! synchronises. What a node knows of a cell may be old, but never allows more than the cell does now. The bytes themselves come
+//! only from a valid copy of the page.
+//!
+//! A store is bound only once its cell is booked. So an inquiry that is made after a worker has synchronised tells of the cell of every
+//! such store that is its due. Bytes that are still in none, or whose lockset still has one of its locks, are then up to date here.
+//! If their booking fails, its stores there are loose.
 
 use super::PageUser;
 use super::fault::{Fault, Need};
 use crate::context::Context;
 use crate::types::binding::Span;
-use crate::types::cell::{Booking, Cell, Cells, Users};
+use crate::types::cell::{Booking, Cell, CellNews, Cells, Inquiry, Operand, Users};
 use crate::wire::ToPageHome;
 use crate::wire::request::Done;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Page, PageDiff, PageSet};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-/// A worker's bookings that are remembered, of those since its last section began.
+/// A worker's bookings that are remembered, of those since it last synchronised.
 const RECENT_BOOKINGS: usize = 64;
+/// The most blocks about which it inquires on a guess.
+const MOST_GUESSED: usize = 16;
+/// A scan comes to a page within so many bytes of its start.
+const SCANNED_FIRST: usize = 64;
 
 /// What a node knows of a sealed page.
 #[derive(Default)]
 pub(super) struct Sealed {
     cells: Cells,
     known: u64,
-    /// The bookings that are on their way.
-    pub asked: SmallVec<[Span; 2]>,
+    /// The last inquiry that has been answered for it.
+    answered: u64,
+}
+
+/// A booking that is on its way.
+pub(super) struct Asked {
+    inquiry: u64,
+    worker: WorkerId,
+    bytes: (Page, Span),
+}
+
+/// What one worker has booked.
+#[derive(Default)]
+pub(super) struct Bookings {
+    /// Its count of those when it last said, and the node's last inquiry before it first said so.
+    synchronisations: u64,
+    inquiry: u64,
+    /// The pages of its last bookings since then.
+    recent: Vec<Page>,
+    /// The blocks in which some may be unanswered.
+    open: SmallVec<[Block; 2]>,
+    /// Its latest section has had a window on a cell.
+    pub uses_cells: bool,
 }
 
 impl Sealed {
@@ -54,17 +87,12 @@ impl PageUser {
         self.blocks.get(&page.block())?.bound.sealed.get(&page)
     }
 
-    /// The cells around these bytes that a worker may use. If it holds only a part of a lockset, that should be narrowed first.
-    pub(super) fn cells_around(
-        &self,
-        worker: WorkerId,
-        fault: &Fault,
-        span: Span,
-        cx: &Context,
-    ) -> Option<Span> {
-        let lately = self.accounts.lately_held(worker);
-        let is_here = |lock: &LockId| self.bindings.has_token(*lock) || lately.contains(lock);
-        self.sealed(fault.page())?.cells.run_around(span, |cell| match &cell.users {
+    /// Whether a worker may use a cell as it is. If it holds only a part of a lockset, that should be narrowed first.
+    fn may_use(&self, worker: WorkerId, fault: &Fault, cell: &Cell, cx: &Context) -> bool {
+        let is_here = |lock: &LockId| {
+            self.bindings.has_token(*lock) || self.accounts.lately_held(worker).contains(lock)
+        };
+        match &cell.users {
             Users::Holders(locks) => {
                 planted::bug!(OneTokenOpensACell => return locks.iter().any(is_here));
                 let held = locks.iter().filter(|lock| fault.held.contains(lock)).count();
@@ -72,7 +100,25 @@ impl PageUser {
             }
             Users::Node(node) => *node == cx.me,
             Users::All => true,
-        })
+        }
+    }
+
+    /// The run of such cells that has all of a fault's bytes.
+    pub(super) fn cells_around(&self, worker: WorkerId, fault: &Fault, cx: &Context) -> Option<Span> {
+        let span = fault.operand.map_or(Span::at(fault.address), |operand| operand.span);
+        self.sealed(fault.page())?.cells.run_around(span, |cell| self.may_use(worker, fault, cell, cx))
+    }
+
+    /// Whether some bytes are up to date for a worker, though their booking has yet to be answered.
+    fn may_go_ahead(&mut self, worker: WorkerId, fault: &Fault, span: Span, cx: &Context) -> bool {
+        let synchronised = self.accounts.of(worker).bookings.inquiry;
+        planted::bug!(OldInquiryTrusted => let synchronised = 0);
+        let is_fit = |cell: &Cell| {
+            planted::bug!(BookingOfAnothersCellNotAwaited => return true);
+            self.may_use(worker, fault, cell, cx) || cell.locks().iter().any(|lock| fault.held.contains(lock))
+        };
+        self.sealed(fault.page())
+            .is_some_and(|it| it.answered > synchronised && it.cells.meeting(span).all(is_fit))
     }
 
     /// Serves a fault on a sealed page, as far as it can be yet. If it goes on instead, the page must be breached.
@@ -84,18 +130,16 @@ impl PageUser {
         cx: &mut Context,
     ) -> ControlFlow<Option<Done>, Done> {
         let (page, block) = (fault.page(), fault.page().block());
-        let span = fault.operand.unwrap_or(Span::at(fault.address));
-        if let Some(window) = self.cells_around(worker, fault, span, cx) {
-            if self.open_window(worker, (page, window), &mut done, cx) {
-                self.accounts.of(worker).uses_cells = true;
-                return Break(Some(Done { is_sealed: true, ..done }));
-            }
-        } else if self.is_scanning(worker, fault) {
-            return Continue(done);
-        } else if fault.operand.is_none() {
+        let window = match (self.cells_around(worker, fault, cx), fault.operand) {
+            (Some(window), _) => Some(window),
+            (None, _) if self.is_scanning(worker, fault) => return Continue(done),
+            (None, None) => return Break(Some(Done { is_sealed: true, ..done })),
+            (None, Some(operand)) if !self.book(worker, fault, operand, cx) => return Continue(done),
+            (None, Some(Operand { span, .. })) => self.may_go_ahead(worker, fault, span, cx).then_some(span),
+        };
+        if window.is_some_and(|window| self.open_window(worker, (page, window), &mut done, cx)) {
+            self.accounts.of(worker).bookings.uses_cells = true;
             return Break(Some(Done { is_sealed: true, ..done }));
-        } else if !self.book(worker, fault, span, cx) {
-            return Continue(done);
         }
         self.request(block, PageSet::of(page), PageSet::NONE, false, cx);
         Break(self.await_page(worker, block, done))
@@ -105,42 +149,77 @@ impl PageUser {
     fn is_scanning(&self, worker: WorkerId, fault: &Fault) -> bool {
         let (page, before) = (fault.page(), Page(fault.page().0 - 1));
         let reader = self.blocks.get(&before.block()).and_then(|cached| cached.find_reader(worker));
-        let goes_on = fault.address.offset() < 64 && reader.is_some_and(|it| it.granted.contains(before));
+        let goes_on =
+            fault.address.offset() < SCANNED_FIRST && reader.is_some_and(|it| it.granted.contains(before));
         let is_after_cells = self.blocks[&page.block()].bound.was_sealed.contains(before);
         (goes_on && is_after_cells && matches!(fault.need, Need::Unlocked(_)))
             || self.blocks[&page.block()].bound.breaching.contains(page)
     }
 
     /// False if the worker has booked so much of this page that it had better have it whole.
-    fn book(&mut self, worker: WorkerId, fault: &Fault, span: Span, cx: &mut Context) -> bool {
-        let (page, recent) = (fault.page(), &mut self.accounts.of(worker).bookings);
-        let cached = self.blocks.get_mut(&page.block());
-        let sealed = cached.and_then(|it| it.bound.sealed.get_mut(&page)).expect("the page is sealed");
-        if sealed.asked.contains(&span) {
-            return true;
-        } else if recent.iter().filter(|&&it| it == page).count() >= (cx.job.limits.spans_per_page / 8).max(4)
+    fn book(&mut self, worker: WorkerId, fault: &Fault, operand: Operand, cx: &mut Context) -> bool {
+        let (page, block, bytes) = (fault.page(), fault.page().block(), (fault.page(), operand.span));
+        let bookings = &mut self.accounts.of(worker).bookings;
+        if std::mem::replace(&mut bookings.synchronisations, operand.synchronisations)
+            != operand.synchronisations
         {
+            bookings.inquiry = self.inquiries;
+            let mut guessed = BTreeSet::from_iter(bookings.recent.drain(..).map(Page::block));
+            guessed.remove(&block);
+            guessed.into_iter().take(MOST_GUESSED).for_each(|block| self.inquire(block, None, cx));
+        }
+        if self.block(block).bound.asked.iter().any(|asked| asked.bytes == bytes) {
+            return true;
+        }
+        let Bookings { recent, open, .. } = &mut self.accounts.of(worker).bookings;
+        if recent.iter().filter(|&&it| it == page).count() >= (cx.job.limits.spans_per_page / 8).max(4) {
             recent.retain(|it| *it != page);
             return false;
         }
         recent.truncate(RECENT_BOOKINGS - 1);
         recent.insert(0, page);
-        sealed.asked.push(span);
+        if !fault.held.is_empty() && !open.contains(&block) && open.len() < RECENT_BOOKINGS {
+            open.push(block);
+        }
         cx.counters.bookings += 1;
-        let booking = Booking { page, span, held: fault.held.clone(), known: sealed.known };
-        cx.tell_page_home(page.block(), ToPageHome::Book(booking));
+        self.inquire(block, Some(Booking { page, span: operand.span, held: fault.held.clone() }), cx);
+        let inquiry = self.inquiries;
+        self.block(block).bound.asked.push(Asked { inquiry, worker, bytes });
         true
     }
 
-    pub(super) fn handle_booked(&mut self, block: Block, page: Page, span: Span, cells: Vec<Cell>) {
-        let Some(sealed) = self.blocks.get_mut(&block).and_then(|it| it.bound.sealed.get_mut(&page)) else {
-            return;
-        };
-        sealed.asked.retain(|asked| *asked != span);
-        for cell in cells {
-            sealed.known = sealed.known.max(cell.version);
-            sealed.cells.insert(cell);
+    fn inquire(&mut self, block: Block, booking: Option<Booking>, cx: &mut Context) {
+        let Some(cached) = self.blocks.get(&block).filter(|it| !it.bound.sealed.is_empty()) else { return };
+        let known = cached.bound.sealed.iter().map(|(&page, sealed)| (page, sealed.known)).collect();
+        self.inquiries += 1;
+        cx.tell_page_home(block, ToPageHome::Inquire(Inquiry { number: self.inquiries, known, booking }));
+    }
+
+    pub(super) fn handle_cells(&mut self, block: Block, inquiry: u64, news: Vec<CellNews>) {
+        let Some(cached) = self.blocks.get_mut(&block) else { return };
+        cached.bound.asked.retain(|asked| asked.inquiry != inquiry);
+        for CellNews { page, versions, cells } in news {
+            // The page may have been breached and sealed again since the inquiry.
+            if let Some(sealed) = cached.bound.sealed.get_mut(&page).filter(|it| versions.0 <= it.known) {
+                (sealed.known, sealed.answered) = (versions.1, sealed.answered.max(inquiry));
+                cells.into_iter().for_each(|cell| sealed.cells.insert(cell));
+            }
         }
+    }
+
+    /// Whether a worker's release should wait for its bookings, without which it would be loose. If so, the worker waits on a block.
+    pub fn awaits_bookings(&mut self, worker: WorkerId) -> bool {
+        let open = &mut self.accounts.of(worker).bookings.open;
+        while let Some(block) = open.last() {
+            if let Some(cached) = self.blocks.get_mut(block)
+                && cached.bound.asked.iter().any(|asked| asked.worker == worker)
+            {
+                cached.add_waiter(worker);
+                return true;
+            }
+            open.pop();
+        }
+        false
     }
 
     /// Takes the stores that a worker has made in windows, outside any section. They count as written now.
