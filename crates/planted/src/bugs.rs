@@ -228,6 +228,8 @@ pub enum Bug {
     OldInquiryTrusted,
     /// A worker goes ahead of its booking, though the bytes are known to be another's.
     BookingOfAnothersCellNotAwaited,
+    /// A bound page that was opened only when it was wanted stays open after its token has left.
+    PageOpenedLateOutstaysItsToken,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A node fetches nothing while it waits for a busy lock.

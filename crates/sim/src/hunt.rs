@@ -149,6 +149,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::ForgottenBlockAwaited,
     Bug::GivenUpPagesForgotten,
     Bug::EarlyTokenTaken,
+    Bug::PageOpenedLateOutstaysItsToken,
     Bug::OldInquiryTrusted,
     Bug::BookingOfAnothersCellNotAwaited,
     Bug::CellGoesToAnotherLock,

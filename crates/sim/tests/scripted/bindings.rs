@@ -4,7 +4,7 @@
 
 use crate::debts::{Scene, outlived, scene};
 use crate::story::{Story, TIMEOUT, after, read, write};
-use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{Consistency, Regime, SHARED_BASE};
@@ -391,4 +391,33 @@ fn a_scan_has_bound_pages_breached_before_it_fetches_them() {
     let (breaches, fetched) = (story.total(|it| it.breaches), story.total(|it| it.pages_fetched) - fetched);
     assert!(breaches > PAGES * 9 / 10, "only {breaches} were bound");
     assert!(fetched < PAGES * 8 / 5 && trips < 32.0, "{fetched} pages came, in {trips} round trips");
+}
+
+#[test]
+pub fn a_lock_with_many_bound_blocks_opens_only_those_that_are_used() {
+    const BLOCKS: u64 = 100;
+    let (mut story, it) = bound();
+    let word = |block| after(SHARED_BASE, (1 << 32) + block * BLOCK_PAGES * PAGE_SIZE as u64);
+    for (value, worker) in [(1, 12), (2, 12), (3, 4)] {
+        for block in 0..BLOCKS {
+            story.writes(worker, it.guard, word(block), value);
+            story.writes(worker, it.mutex, it.flag, value);
+            story.settle();
+        }
+    }
+    let costs = |story: &Story| (loose(story), story.total(|it| it.blocks_followed));
+    [12, 4, 12].into_iter().for_each(|worker| story.writes(worker, it.guard, word(0), 4 + u64::from(worker)));
+    let before = costs(&story);
+    for value in 5..15 {
+        story.writes(4, it.guard, word(7), value);
+        story.writes(12, it.guard, word(7), value + 100);
+    }
+    let (loose, followed) = (costs(&story).0 - before.0, costs(&story).1 - before.1);
+    assert!(
+        loose == 0 && followed < 2 * BLOCKS,
+        "20 hand-overs looked at {followed} blocks, and {loose} were loose"
+    );
+    story.writes(12, it.mutex, it.flag, 9);
+    story.reads(4, it.mutex, it.flag);
+    assert_eq!(story.gets(4, word(7)), 114);
 }

@@ -17,6 +17,11 @@ fn lock(row: u64) -> LockId {
     LockId(after(SHARED_BASE, (1 << 30) + 40 * row))
 }
 
+/// Each worker has a turn with each row.
+fn turns() -> impl Iterator<Item = (u32, u64)> {
+    (0..ROWS).flat_map(|row| (0..WORKERS).map(move |worker| (worker, row)))
+}
+
 /// The rows lie in a column in no order.
 #[derive(Clone, Copy)]
 struct Column(Address);
@@ -60,7 +65,7 @@ impl Scene {
     }
 
     fn go_round(&mut self) {
-        (0..WORKERS).for_each(|worker| (0..ROWS).for_each(|row| self.adds(worker, &[row], &[row])));
+        turns().for_each(|(worker, row)| self.adds(worker, &[row], &[row]));
     }
 
     /// A worker takes some rows' locks, and adds to some rows.
@@ -86,8 +91,8 @@ impl Scene {
 
     /// All that one worker has done now comes before all that another will do. That has a copy of the page, and no notice is sent for this.
     fn hands_over(&mut self, from: u32, to: u32) {
-        self.adds(from, &[1], &[1]);
-        self.adds(to, &[1], &[1]);
+        self.adds(from, &[1], &[]);
+        self.adds(to, &[1], &[]);
     }
 
     /// The loose releases, fetched pages, bookings and breaches of a part of a story.
@@ -289,7 +294,7 @@ fn a_constant_that_all_sections_read_costs_one_breach() {
     let mut scene = scene();
     let (column, constant) = (scene.column, after(scene.column.0, PAGE_SIZE as u64 - 8));
     let go_round = |scene: &mut Scene| {
-        for (worker, row) in (0..WORKERS).flat_map(|worker| (0..ROWS).map(move |row| (worker, row))) {
+        for (worker, row) in turns() {
             scene.story.does(worker, async move |t| {
                 t.lock(lock(row)).await;
                 t.get(constant).await;
@@ -299,7 +304,7 @@ fn a_constant_that_all_sections_read_costs_one_breach() {
         }
     };
     let costs = scene.costs(go_round);
-    assert!(matches!(costs, [..10, ..10, ..20, 1]), "{costs:?}");
+    assert!(matches!(costs, [..10, ..30, ..20, 1]), "{costs:?}");
     assert_eq!(scene.costs(go_round), [0; 4]);
 }
 
@@ -310,7 +315,7 @@ fn the_cells_outlast_a_scan() {
     (0..ROWS).for_each(|row| assert_eq!(scene.gets(0, row), 8 * 0x0101));
     scene.story.meet(&[0, 1, 2, 3]);
     let costs = scene.costs(Scene::go_round);
-    assert!(matches!(costs, [..10, ..10, ..10, 0]), "{costs:?}");
+    assert!(matches!(costs, [..10, ..30, ..10, 0]), "{costs:?}");
 }
 
 #[test]

@@ -72,6 +72,7 @@ catches! {
     store_in_cells: StoreInCellsNotPassedOn by so_is_each_later_store_there saying "wrong byte",
     old_inquiry: OldInquiryTrusted by a_cell_that_another_node_has_booked_since_is_not_taken_for_free saying "wrong byte",
     hasty_booking: BookingOfAnothersCellNotAwaited by nor_is_one_that_is_known_to_be_another_s saying "wrong byte",
+    opened_late: PageOpenedLateOutstaysItsToken by a_lock_with_many_bound_blocks_opens_only_those_that_are_used saying "wrong byte",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
     voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",

@@ -167,6 +167,11 @@ impl Seals {
         seal.is_crowded(limits) || (seal.samples.len() > 1 && self.has_crowds)
     }
 
+    /// Whether spans would be of no use on a page, since only a few of its locks could have one.
+    pub fn is_crowded(&self, page: Page, limits: &Limits) -> bool {
+        self.known.get(&page).is_some_and(|seal| seal.is_crowded(limits))
+    }
+
     pub fn seal(&mut self, page: Page) {
         self.known.entry(page).or_default().written.resize(lockclock_memory::PAGE_SIZE / 64, 0);
         (self.pages, self.has_crowds) = (self.pages | PageSet::of(page), true);
@@ -202,7 +207,8 @@ impl Seals {
             let served = releases.saturating_sub(std::mem::replace(&mut seal.releases, releases));
             let has_paid = served >= cost && !is_futile && seal.strays <= limits.spans_per_page / 2;
             seal.doubt = if has_paid { 0 } else { MOST_DOUBT.min(seal.doubt + 1) };
-            seal.refusals = crowd(limits) as u32 * (limits.refusals_per_breach.pow(seal.doubt) - 1);
+            seal.refusals =
+                crowd(limits) as u32 * (limits.refusals_per_breach.pow(seal.doubt.saturating_sub(1)) - 1);
         }
     }
 

@@ -146,7 +146,7 @@ impl PageUser {
     }
 
     /// Whether a worker has asked for the whole page, or comes to its start from the one before, which it has had whole.
-    fn is_scanning(&self, worker: WorkerId, fault: &Fault) -> bool {
+    pub(super) fn is_scanning(&self, worker: WorkerId, fault: &Fault) -> bool {
         let (page, before) = (fault.page(), Page(fault.page().0 - 1));
         let reader = self.blocks.get(&before.block()).and_then(|cached| cached.find_reader(worker));
         let goes_on =

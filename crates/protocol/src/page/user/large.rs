@@ -80,6 +80,7 @@ impl PageUser {
     ) -> PageMap {
         let (mut opened, mut waiting) = (PageMap::default(), Vec::new());
         while let Some((block, pages)) = left.pop_first() {
+            self.open_bound(block);
             let cached = self.block(block);
             let locked = cached.locked();
             planted::bug!(SectionStoredOverLockedBytes => let locked = PageSet::NONE);
