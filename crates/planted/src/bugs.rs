@@ -148,6 +148,26 @@ pub enum Bug {
     TokenSkipsTheGate,
     /// A node that is shown another's loose release does not owe its write-back.
     TokenForgetsItsDebt,
+    /// A debt names only the last page that has changed in each block.
+    DebtLeavesAPageUnnamed,
+    /// A debt travels though it has changed more blocks than it names.
+    DebtTravelsWithUnlistedPages,
+    /// A debt names the pages that were written at its node, and not those that its lock's token told of.
+    ShownPagesUnnamed,
+    /// A node owes the debts that a token brings, and goes on using their pages.
+    CarriedDebtLeavesNoGap,
+    /// A node makes gaps for the debts that a token brings, and does not owe them.
+    CarriedDebtDropped,
+    /// A node ignores the debt that a token brings, if it has met that lock before.
+    OlderDebtHidesNewer,
+    /// A token that no worker has taken goes on without the debts that it came with.
+    UnusedTokenShedsItsDebts,
+    /// A publication writes a lock back only as far as its token has told this node, though more is owed.
+    PublicationLeavesCarriedDebts,
+    /// A payment closes the gaps of a later debt of the same lock.
+    GapOfALaterDebtClosed,
+    /// A lock's home takes a debt for paid, if the lock has ever been written back.
+    OlderPaymentTakenForNewer,
     /// A publication writes back only the locks that its own worker has used.
     PublicationLeavesDebts,
     /// A token that waited at a living node's gate is granted again as soon as a new epoch has voided it.

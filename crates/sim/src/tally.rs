@@ -36,6 +36,8 @@ tally! {
     sections,
     /// Releases that owed a write-back.
     loose_releases,
+    /// Debts that tokens carried.
+    debts_carried,
     /// Bound pages that were needed without their locks.
     breaches,
     /// Tries that failed.

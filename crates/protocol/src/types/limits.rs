@@ -182,6 +182,16 @@ limits! {
 }
 
 impl Limits {
+    /// The most debts that a token carries. With more it waits at the gate.
+    pub(crate) fn carried_debts(&self) -> usize {
+        self.locks_ahead.min(64)
+    }
+
+    /// The most blocks that such a debt names. A token waits for one that has changed more.
+    pub(crate) fn blocks_per_debt(&self) -> usize {
+        self.large_pages.min(16)
+    }
+
     /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
     /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
     pub(crate) fn push_limit(&self, section: usize) -> usize {

@@ -1,7 +1,7 @@
 //! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
 
 use super::{
-    Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch,
+    Discarding, Extent, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch,
     Reservation, Seq, ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser,
     ToSharer, ToWriter, Want,
 };
@@ -91,6 +91,10 @@ impl WellFormed for ToLockUser {
                     && large.iter().all(PageMap::is_well_formed)
             }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
+            Self::Debts(debts) => debts.iter().all(|debt| {
+                let is_owed = |it: &Extent| it.block.is_well_formed() && it.through <= debt.through;
+                debt.through > Clock::ZERO && debt.through.is_well_formed() && debt.pages.iter().all(is_owed)
+            }),
             Self::Bytes(bytes) => bytes.block.is_well_formed() && bytes.changes.is_well_formed(),
             _ => true,
         }

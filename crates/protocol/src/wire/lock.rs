@@ -1,7 +1,7 @@
 //! The messages of a lock.
 
-use crate::NodeId;
-use crate::store::{LockBytes, LockUpdate, ReleaseBatch};
+use crate::store::{Extent, LockBytes, LockUpdate, ReleaseBatch};
+use crate::{LockId, NodeId};
 use lockclock_memory::{Block, Clock, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -131,6 +131,19 @@ pub enum ToLockUser {
     Deposited(Clock),
     /// From the node that has the token: it comes after a few more turns, so wake your first waiters. This is only a hint.
     Soon,
+    /// From the same node, just ahead of the token: what its holders may know of, and is not written back yet.
+    Debts(Vec<CarriedDebt>),
+}
+
+/// Another lock's loose releases, which a token passes on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CarriedDebt {
+    /// That lock.
+    pub lock: LockId,
+    /// The last of them.
+    pub through: Clock,
+    /// All the pages that they have changed.
+    pub pages: Vec<Extent>,
 }
 
 /// The node that gets a token next.

@@ -21,7 +21,7 @@ pub use copy::ToCopy;
 pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
-pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
+pub use lock::{CarriedDebt, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use mail::{Interruption, Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use ordering::{Rank, Reservation, ToArbiter, ToWriter, Want, Wish};
@@ -136,6 +136,8 @@ pub enum Message {
     Reading(u64),
     /// How often that node's threads have had news from outside, ahead of any other message if the sender knows of more than before.
     News(NodeId, u64),
+    /// As [`Self::WriteBack`], but a lock that is written back through its clock needs nothing more.
+    Pay(RequestId, Vec<(LockId, Clock)>),
 }
 
 /// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.
@@ -313,6 +315,7 @@ impl Message {
             Self::PageHome(..) => !self.is_timeless(),
             Self::Arbiter(message) => !matches!(message, ToArbiter::Holding(_)),
             Self::WriteBack(..)
+            | Self::Pay(..)
             | Self::Discard(_, Discarding::Freeze(_))
             | Self::Coordinator(_)
             | Self::FromCoordinator(FromCoordinator::Round { .. }) => true,

@@ -55,9 +55,11 @@ impl Message {
             Self::PageHome(..) | Self::PageUser(..) | Self::Discard(..) | Self::HeldBack(..) => {
                 Purpose::Publications
             }
-            Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(..) | Self::Interrupted(_) => {
-                Purpose::Publications
-            }
+            Self::WriteBack(..)
+            | Self::Pay(..)
+            | Self::Done(_)
+            | Self::Interrupt(..)
+            | Self::Interrupted(_) => Purpose::Publications,
             Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(..) => Purpose::Conditions,

@@ -9,7 +9,9 @@ impl Message {
     pub(crate) fn home(&self, view: &View) -> Option<ShardId> {
         match self {
             Self::LockHome(lock, _) => Some(view.shard_of_lock(*lock)),
-            Self::WriteBack(_, locks) => locks.first().map(|&(lock, _)| view.shard_of_lock(lock)),
+            Self::WriteBack(_, locks) | Self::Pay(_, locks) => {
+                locks.first().map(|&(lock, _)| view.shard_of_lock(lock))
+            }
             Self::PageHome(block, _) => Some(view.shard_of_block(*block)),
             Self::Cond(_, cond, _) => Some(view.shard_of_cond(*cond)),
             Self::Coordinator(_) | Self::Arbiter(..) => Some(ShardId::REGISTRY),
@@ -22,7 +24,7 @@ impl Message {
         let is_home = |&lock: &LockId| view.primary(view.shard_of_lock(lock)) == to;
         match self {
             _ if self.is_timeless() => true,
-            Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
+            Self::WriteBack(_, locks) | Self::Pay(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
             Self::PageUser(_, ToPageUser::Relay { .. } | ToPageUser::Lent(_)) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
             Self::ReportedTo(_) => view.primary(ShardId::REGISTRY) == to,

@@ -203,6 +203,7 @@ impl World {
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
         self.tally.recalls += counters.pages_surrendered;
         self.tally.loose_releases += counters.loose_releases;
+        self.tally.debts_carried += counters.debts_carried;
         self.tally.breaches += counters.breaches;
         self.tally.pages_moved += counters.pages_moved;
         self.tally.pages_stored += counters.pages_stored;

@@ -23,9 +23,12 @@ impl LockUser {
             return Vec::new();
         }
         let opened = cx.debts.take_opened();
-        let due =
-            Vec::from_iter(cx.debts.take_due().into_iter().map(|lock| (lock, self.submit_all(lock, cx))));
-        cx.counters.debts_paid += due.len() as u64;
+        let named = cx.debts.take_carried_away();
+        named.into_iter().for_each(|lock| _ = self.submit_all(lock, cx));
+        let due = cx.debts.take_due();
+        let submit = |lock| (lock, self.submit_all(lock, cx).max(cx.debts.owed_through(lock)));
+        let due = Vec::from_iter(due.into_iter().map(submit));
+        cx.counters.debts_paid += due.iter().filter(|&&(lock, _)| cx.debts.was_shown(lock)).count() as u64;
         let mut proposals = cx.debts.take_proposals(due.iter().map(|&(lock, _)| lock));
         proposals.sort_unstable();
         for in_block in proposals.chunk_by(|one, next| one.page.block() == next.page.block()) {

@@ -34,6 +34,15 @@ impl PageUser {
         locks
     }
 
+    /// Forgets a block's gap for a lock that is written back through this clock, if it reaches no further.
+    pub fn forget_gap(&mut self, block: Block, lock: LockId, written_back: Clock) {
+        if let Some(cached) = self.blocks.get_mut(&block) {
+            cached
+                .gaps
+                .retain(|gap| gap.lock != lock || gap.through > written_back || !gap.reading.is_empty());
+        }
+    }
+
     /// Forgets the gaps whose bytes are now in their pages, and the blocks of which nothing is then left.
     pub fn forget(&mut self, written_back: impl Fn(LockId) -> Clock, cx: &mut Context) {
         let bare = self.blocks.extract_if(|_, cached| {
