@@ -65,6 +65,7 @@ impl Display for Case {
             Trial::Teams => " --teams",
             Trial::Stacks => " --stacks",
             Trial::Ledgers => " --ledgers",
+            Trial::Depots => " --depots",
             Trial::Reductions => " --reductions",
             Trial::Disks => " --disks",
             Trial::Restarts => " --restarts",

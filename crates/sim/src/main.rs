@@ -38,6 +38,9 @@ struct Options {
     /// Records under `release` that are sometimes used without their locks. Half the seeds have faults.
     #[arg(long, global = true)]
     ledgers: bool,
+    /// Nested locks over packed cells, whose tokens carry debts. A third of the seeds have faults, and a third restarts.
+    #[arg(long, global = true)]
+    depots: bool,
     /// Posted updates and reductions. A third of the seeds have faults, and a third restarts.
     #[arg(long, global = true)]
     reductions: bool,
@@ -96,6 +99,7 @@ impl Options {
             _ if self.stacks => Trial::Stacks,
             _ if self.reductions => Trial::Reductions,
             _ if self.ledgers => Trial::Ledgers,
+            _ if self.depots => Trial::Depots,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,
             (.., true) => Trial::Faults,

@@ -40,17 +40,18 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     trace::set_actor(trace::Actor::Fate);
     match trial {
         Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
-        Trial::Restarts => return restart::run(scale.limits(), signals_of(seed), false, Dice::new(seed)),
-        Trial::Reductions if seed % 3 == 2 => {
-            return restart::run(scale.limits(), signals_of(seed), true, Dice::new(seed));
+        Trial::Restarts => return restart::run(scale.limits(), signals_of(seed), trial, Dice::new(seed)),
+        Trial::Reductions | Trial::Depots if seed % 3 == 2 => {
+            return restart::run(scale.limits(), signals_of(seed), trial, Dice::new(seed));
         }
-        Trial::Reductions => {}
+        Trial::Reductions | Trial::Depots => {}
         Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks | Trial::Ledgers => {}
     }
     let mut dice = Dice::new(variation(seed, 0));
     let (has_teams, has_stacks) = (trial == Trial::Teams, trial == Trial::Stacks);
     let (has_ledgers, has_reductions) = (trial == Trial::Ledgers, trial == Trial::Reductions);
-    let may_be_calm = has_teams || has_stacks || has_ledgers || has_reductions;
+    let has_depots = trial == Trial::Depots;
+    let may_be_calm = has_teams || has_stacks || has_ledgers || has_reductions || has_depots;
     let trial = if may_be_calm { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
@@ -74,6 +75,10 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     if has_ledgers {
         setup.job.consistency = Consistency::Release;
         program.begin_with_ledgers(&mut dice);
+    }
+    if has_depots {
+        (setup.job.regime, setup.job.consistency) = (Regime::RunAhead, Consistency::Release);
+        program.begin_with_depots();
     }
     if has_reductions {
         setup.job.regime = dice.pick(&[Regime::Stop, Regime::RunAhead]);

@@ -4,6 +4,7 @@ mod arena;
 mod bulletin;
 mod cascade;
 mod churn;
+mod depots;
 mod grid;
 mod ledger;
 mod mix;

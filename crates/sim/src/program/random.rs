@@ -4,6 +4,7 @@ use super::arena::Arena;
 use super::bulletin::Bulletin;
 use super::cascade::Cascade;
 use super::churn::Churn;
+use super::depots::Depots;
 use super::grid::Grid;
 use super::ledger::Ledger;
 use super::mix::{Habits, Mix};
@@ -68,6 +69,7 @@ enum Stage {
     Stack(Stack),
     Reductions(Box<Reductions>),
     Ledger(Ledger),
+    Depots(Depots),
 }
 
 impl Stage {
@@ -193,6 +195,14 @@ impl RandomProgram {
             tracing::info!("{ledger:?}");
             self.stages.insert(1, Stage::Ledger(ledger));
         }
+    }
+
+    /// Has all workers stock depots before they do anything else.
+    pub fn begin_with_depots(&mut self) {
+        self.stages.truncate(2);
+        let depots = Depots::draw(self.workers, &mut self.arena, &mut Dice::new(self.seed.rotate_left(8)));
+        tracing::info!("{depots:?}");
+        self.stages.insert(1, Stage::Depots(depots));
     }
 
     /// Has the workers post updates and reduce them before they do anything else. Their job must end with any of them.
@@ -321,6 +331,7 @@ impl RandomProgram {
                 Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
                 Stage::Stack(stack) => stack.run(mix, self.everyone).await,
                 Stage::Ledger(ledger) => ledger.run(mix).await,
+                Stage::Depots(depots) => depots.run(mix, self.everyone).await,
                 Stage::Reductions(reductions) => reductions.run(mix, self.everyone).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {

@@ -190,18 +190,23 @@ impl Plan {
     }
 }
 
-/// Runs a random program, which begins with reductions if it `has_reductions`.
-pub fn run(limits: Limits, signals: u32, has_reductions: bool, mut dice: Dice) -> Tally {
+/// Runs a random program, which begins with reductions or depots if the trial is of those.
+pub fn run(limits: Limits, signals: u32, trial: Trial, mut dice: Dice) -> Tally {
     let (workers, seed) = (draw_workers(&mut dice), dice.roll(0..=u64::MAX));
     let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
     setup.signals = signals;
     setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
+    if trial == Trial::Depots {
+        setup.job.consistency = Consistency::Release;
+    }
     let mode = setup.job.mode;
     let draw = move || {
         let mut program =
             RandomProgram::draw(mode, workers, &mut Dice::new(seed)).with_discards().without_regions();
-        if has_reductions {
-            program.begin_with_reductions(limits, false);
+        match trial {
+            Trial::Reductions => program.begin_with_reductions(limits, false),
+            Trial::Depots => program.begin_with_depots(),
+            _ => {}
         }
         Rc::new(program)
     };
