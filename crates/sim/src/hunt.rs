@@ -67,6 +67,19 @@ const NEED_LEDGERS: &[Bug] = &[
     Bug::UnlockedPageKeptForGood,
 ];
 
+/// Bugs in the debts that tokens carry. Each must cause a wrong byte.
+const NEED_DEPOTS: &[Bug] = &[
+    Bug::CarriedDebtDropped,
+    Bug::CarriedDebtLeavesNoGap,
+    Bug::DebtLeavesAPageUnnamed,
+    Bug::DebtTravelsWithUnlistedPages,
+    Bug::GapOfALaterDebtClosed,
+    Bug::OlderDebtHidesNewer,
+    Bug::OlderPaymentTakenForNewer,
+    Bug::ShownPagesUnnamed,
+    Bug::UnusedTokenShedsItsDebts,
+];
+
 /// Bugs in posted updates, with the words of the failures that they must cause.
 const NEED_REDUCTIONS: &[(Bug, &str)] = &[
     (Bug::ExactSumsRegrouped, "own words"),
@@ -146,6 +159,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::FlushMissesPostedReleases,
     Bug::ForgottenBlockAwaited,
     Bug::GivenUpPagesForgotten,
+    Bug::GrantLeavesLastPageUnnamed,
+    Bug::TokenLeavesLastPageUnnamed,
     Bug::GrantOutlastsMonitorsLease,
     Bug::HalfStoredSectionFreed,
     Bug::HeardByOneAwaited,
@@ -198,6 +213,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::ProgramOutrunsItsRace,
     Bug::ProposalIgnored,
     Bug::ProvisionalStampsTakenForProof,
+    Bug::PublicationLeavesCarriedDebts,
     Bug::PublicationLeavesDebts,
     Bug::OvertakenDiffTakenForRace,
     Bug::PublishedPageLentBlank,
@@ -321,7 +337,9 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
 /// Why a case fails, unless that is not what its bug should cause.
 fn failure_of(case: Case) -> Option<String> {
     let expected = MESSAGES.iter().chain(NEED_REDUCTIONS).find(|(bug, _)| Some(*bug) == case.bug);
-    case.run_quietly().err().filter(|reason| expected.is_none_or(|(_, words)| reason.contains(words)))
+    let is_of_depots = case.bug.is_some_and(|bug| NEED_DEPOTS.contains(&bug));
+    let expected = expected.map(|&(_, words)| words).or(is_of_depots.then_some("wrong byte"));
+    case.run_quietly().err().filter(|reason| expected.is_none_or(|words| reason.contains(words)))
 }
 
 /// The kinds of run that take turns in a bug's hunt.
@@ -333,6 +351,7 @@ fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
         _ if NEED_STACKS.contains(&bug) => return vec![(Trial::Stacks, Scale::Shrunk)],
         _ if NEED_REDUCTIONS.iter().any(|it| it.0 == bug) => return vec![(Trial::Reductions, Scale::Shrunk)],
         _ if NEED_LEDGERS.contains(&bug) => &[Trial::Ledgers],
+        _ if NEED_DEPOTS.contains(&bug) => &[Trial::Depots],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],
     };

@@ -73,6 +73,13 @@ fn records_are_right_without_their_locks_whatever_is_bound() {
 }
 
 #[test]
+fn cells_are_right_wherever_their_debts_are_carried() {
+    let tally = run_all(90, Trial::Depots) + run_all_at(Scale::Shrunk, 90, Trial::Depots);
+    assert!(tally.finished > 100 && tally.views > 0 && tally.restarts > 0, "{tally:?}");
+    assert!(tally.debts_carried > tally.sections / 20, "{tally:?}");
+}
+
+#[test]
 fn posted_updates_are_all_applied_once_and_in_time() {
     let tally = run_all(100, Trial::Reductions) + run_all_at(Scale::Shrunk, 400, Trial::Reductions);
     assert!(tally.finished > 100 && tally.views > 0 && tally.revived_waiting > 0, "{tally:?}");

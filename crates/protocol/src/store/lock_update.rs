@@ -1,6 +1,7 @@
 //! A lock's releases in bulk: a [`ReleaseBatch`] on its way to be saved, and [`LockUpdate`] on its way to an acquirer.
 
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use super::LastPages;
+use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
 
 /// Consecutive releases of a lock, merged. They are saved together or not at all.
@@ -96,14 +97,26 @@ impl LockUpdate {
         self.lazy.retain(|extent| extent.through > clock);
     }
 
-    /// Names the pages of the saved changes instead of carrying them, if they are more than `limit` bytes.
-    pub(crate) fn lighten(&mut self, limit: usize) {
-        if self.changes.len() - self.changes.len_since(self.saved) > limit {
-            let pages =
-                self.changes.iter().map(|(page, diff)| Extent::of(page, diff.clock().min(self.saved)));
-            self.lazy = Extent::join(pages.chain(self.lazy.drain(..)).collect());
-            self.changes.forget_through(self.saved);
+    /// Names the pages of the saved changes instead of carrying them, if they are more than `limit` bytes. It keeps
+    /// those of the `last` pages that recur.
+    pub(crate) fn lighten(&mut self, limit: usize, last: &LastPages) {
+        let saved = self.saved;
+        if self.changes.len() - self.changes.len_since(saved) <= limit {
+            return;
         }
+        let saved_bytes = |diff: &PageDiff| diff.len() - diff.len_since(saved);
+        let kept = last.kept(|page| self.changes.get(page).map_or(0, saved_bytes), limit);
+        let mut named = std::mem::take(&mut self.lazy);
+        for (page, mut diff) in std::mem::take(&mut self.changes) {
+            if kept.binary_search(&page).is_err() && saved_bytes(&diff) > 0 {
+                let extent = Some(Extent::of(page, diff.clock().min(saved)));
+                planted::bug!(TokenLeavesLastPageUnnamed => let extent = extent.filter(|_| diff.clock() < self.clock));
+                named.extend(extent);
+                diff.forget_through(saved);
+            }
+            self.changes.absorb(page, diff);
+        }
+        self.lazy = Extent::join(named);
     }
 }
 

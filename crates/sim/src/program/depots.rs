@@ -43,12 +43,14 @@ pub struct Depots {
 
 impl Depots {
     pub fn draw(workers: u32, arena: &mut Arena, dice: &mut Dice) -> Self {
-        let count = dice.pick(&[3, 4, 6, 12, 90]);
-        let (rows, stride) = (count + workers as usize, dice.pick(&[2, 2, 900, PAGE, BLOCK / 3]));
+        let stride = dice.pick(&[2, 2, 900, PAGE, BLOCK / 3]);
+        let count = dice.pick(&[3, 4, 6, 12, if stride == 2 { 90 } else { 6 }]);
+        let rows = count + workers as usize;
         let locks = (0..count).map(|_| LockId(arena.word())).collect();
         let apart = dice.pick(&[0, PAGE, BLOCK]);
         let mut column = |_| arena.bytes(rows as u64 * stride + apart).start;
-        let columns = (0..dice.pick(&[1, 2, 2, 3, 6, 20])).map(&mut column).collect();
+        let columns =
+            (0..dice.pick(&[1, 2, 2, 3, 5, if stride == 2 { 20 } else { 1 }])).map(&mut column).collect();
         arena.run(0);
         Self {
             locks,

@@ -3,6 +3,7 @@
 mod ahead;
 mod bindings;
 mod budgets;
+mod carried;
 mod conditions;
 mod crowd;
 mod cuts;
@@ -20,6 +21,7 @@ mod halos;
 mod handovers;
 mod held_back;
 mod large;
+mod lazy_grants;
 mod loans;
 mod long_sections;
 mod meshes;

@@ -14,6 +14,7 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::bindings::*;
+use crate::carried::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
@@ -25,6 +26,7 @@ use crate::first_use::*;
 use crate::handovers::*;
 use crate::held_back::*;
 use crate::large::*;
+use crate::lazy_grants::*;
 use crate::loans::*;
 use crate::long_sections::*;
 use crate::meshes::*;
@@ -56,6 +58,12 @@ catches! {
     unnamed_write: NodesWritesUnnamed by and_what_another_node_has saying "missed a store",
     later_write: LaterWriteNotHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "wrong byte",
     never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
+    unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
+    unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
+    debt_without_a_gap: CarriedDebtLeavesNoGap by a_token_does_not_wait_for_the_debts_that_it_carries saying "wrong byte",
+    dropped_debt: CarriedDebtDropped by a_third_node_passes_them_on_with_another_mutex saying "wrong byte",
+    unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
+    unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
