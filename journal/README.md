@@ -545,3 +545,4 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Every way to store](3241-every-way-to-store.md)
 - [Each dimension of a section](3242-each-dimension-of-a-section.md)
 - [A watched counter](3243-a-watched-counter.md)
+- [Debts that travel with the token](3440-debts-that-travel.md)

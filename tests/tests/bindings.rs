@@ -172,3 +172,19 @@ fn records_may_have_read_write_locks() {
     habit_stays_bound("rwlock", 2150, 0.2);
     habit_stays_bound("rwlocks", 2350, 0.2);
 }
+
+/// Gives the debts that tokens have carried in a job of `gossip.c`, which must be right.
+fn debts_carried(options: &str) -> u64 {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/threads/gossip.c", &[]);
+    let common = "--nodes 5 --failure-timeout 1h --report report";
+    assert_eq!(sandbox.run(&format!("run {common} {options} -- ./gossip 10 80")).success(), "RIGHT\n");
+    let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+    report["counters"]["debts_carried"].as_u64().unwrap()
+}
+
+#[test]
+fn news_that_goes_from_lock_to_lock_is_true_where_tokens_carry_debts() {
+    assert!(debts_carried("--run-ahead --link 1ms") > 0);
+    assert!(debts_carried("--on-failure restart --checkpoint-every 300ms --link 1ms") > 0);
+}
