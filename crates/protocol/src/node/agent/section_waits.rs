@@ -4,6 +4,7 @@ use super::Agent;
 use crate::WorkerId;
 use crate::context::{Context, SectionWaits};
 use crate::page::{Fault, Miss, MissCause, Need};
+use crate::wire::Mail;
 use crate::wire::request::Done;
 
 impl Agent {
@@ -16,7 +17,7 @@ impl Agent {
     ) -> Option<Done> {
         let miss = matches!(fault.need, Need::InSection(_)).then(|| self.pages.miss(fault.page()));
         let done = self.pages.fault(worker, fault, cx);
-        if let (Some(Miss { cause, is_unasked }), None) = (miss, &done)
+        if let (Some(miss @ Miss { cause, is_unasked }), None) = (miss, &done)
             && (self.begins_wait(worker) || is_unasked)
         {
             let waits = self.waits_of(worker, cx);
@@ -26,6 +27,7 @@ impl Agent {
                 MissCause::Stale => &mut waits.stale,
                 MissCause::Other => &mut waits.other,
             } += 1;
+            self.fetch_with(worker, fault.page(), miss, cx);
         }
         done
     }
@@ -33,6 +35,12 @@ impl Agent {
     pub(super) fn count_release_wait(&mut self, worker: WorkerId, cx: &mut Context) {
         if self.begins_wait(worker) {
             self.waits_of(worker, cx).release += 1;
+        }
+    }
+
+    pub fn count_call(&mut self, worker: WorkerId, mail: &Mail, cx: &mut Context) {
+        if matches!(mail, Mail::Request(_)) && self.locks.holds_any(worker) {
+            self.waits_of(worker, cx).call += 1;
         }
     }
 
