@@ -65,6 +65,7 @@ catches! {
     dropped_debt: CarriedDebtDropped by a_third_node_passes_them_on_with_another_mutex saying "wrong byte",
     unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
     unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",
+    early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
     voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",
