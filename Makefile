@@ -125,7 +125,7 @@ advisories:
 	$(CARGO) deny check advisories
 
 # Ordinary threads programs that stand for solvers. They run natively too.
-YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes)
+YARDSTICKS := $(addprefix build/,wave survey snapshots model hoard barriers one_record shapes)
 yardsticks: $(YARDSTICKS)
 
 # What benchmarks/compare.py runs. It names the packages that these need.

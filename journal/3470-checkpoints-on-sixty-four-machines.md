@@ -2,7 +2,7 @@
 
 ## The question
 
-Entries [3281](3281-one-budget.md) to [3283](3283-bounds.md) changed how a large job's checkpoints are begun, drafted and interrupted, and none of that has run on real machines.
+Entries [3281](3281-one-budget-for-each-machine.md) to [3283](3283-bounds-on-the-interval-and-on-output.md) changed how a large job's checkpoints are begun, drafted and interrupted, and none of that has run on real machines.
 One machine has neither the memory nor the links for a `main` that fills 31 GB while 63 others wait. So, for the 63 GB `survey` on 64 machines with default options:
 
 1. When is the whole model first in a checkpoint, how long are the pauses, and how much work is ever at risk?
