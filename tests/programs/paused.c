@@ -225,13 +225,37 @@ static void early_jumps(void) {
     for (int index = 0; index < JOINERS; index++) CHECK(pthread_join(joiners[index], NULL) == 0);
 }
 
+static void idles(void) {
+    pthread_t thread = start_without_alarms(await_end);
+    fputs("at one\n", stderr);
+    CHECK(pthread_join(thread, NULL) == 0);
+}
+
+enum { NOISE_WORDS = 3 << 18 };
+static unsigned long noise[NOISE_WORDS];
+
+static void *sum_noise(void *unused) {
+    unsigned long sum = 0;
+    for (int index = 0; index < NOISE_WORDS; index++) sum += noise[index];
+    return (void *)sum;
+}
+
+// On a narrow link the thread waits for seconds for each batch of pages.
+static void long_faults(void) {
+    void *sum;
+    for (int index = 1; index < NOISE_WORDS; index++) noise[index] = (noise[index - 1] + index) * 0x9e3779b97f4a7c15u;
+    pthread_t threads[] = {start_without_alarms(await_end), start_without_alarms(sum_noise)};
+    fputs("at one\n", stderr);
+    CHECK(pthread_join(threads[1], &sum) == 0 && sum == sum_noise(NULL) && pthread_join(threads[0], NULL) == 0);
+}
+
 int main(int argc, char **argv) {
 #define SCENE(name) {#name, name}
     const struct {
         const char *name;
         void (*play)(void);
     } scenes[] = {SCENE(jumps), SCENE(flags), SCENE(plugins), SCENE(main_exits), SCENE(sleeps), SCENE(timed_reads),
-                  SCENE(mains_alarms), SCENE(early_jumps)};
+                  SCENE(mains_alarms), SCENE(early_jumps), SCENE(idles), SCENE(long_faults)};
     for (size_t index = 0; argc == 2 && index < sizeof scenes / sizeof *scenes; index++)
         if (strcmp(argv[1], scenes[index].name) == 0) return scenes[index].play(), puts("right") < 0;
     return 2;

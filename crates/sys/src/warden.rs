@@ -181,6 +181,8 @@ pub enum FromWorker {
     },
     /// Not answered: it is about to wait for standard input.
     Starving,
+    /// Not answered: whether it is on its way to standing still, and waits only for nodes.
+    Settling(bool),
     /// It stands still, and takes orders until it is told to go.
     Paused(Standing),
     /// To prepare, it would copy so many bytes of a file into its memory. Answered by [`ToWorker::Room`].

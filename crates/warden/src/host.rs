@@ -819,6 +819,7 @@ impl Host for Machine {
         self.await_workers(|phase| !matches!(phase, Phase::Asked))?;
         Ok(self.term.with(|state| {
             let mut census = state.run.workers.departed.clone();
+            census.has_settling = !state.run.workers.settling.is_empty();
             for (&id, worker) in &state.run.workers.all {
                 if let Phase::Paused(standing) = &worker.phase {
                     census.add_standing(id, standing.barrier, &standing.tally.passes);

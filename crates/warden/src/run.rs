@@ -128,6 +128,8 @@ pub struct WorkerState {
     pub boards: Boards,
     pub signals: lockclock_protocol::restart::SignalLedger,
     pub all: BTreeMap<WorkerId, Worker>,
+    /// Those that have been asked to stand still, and will as soon as their nodes have answered.
+    pub settling: BTreeSet<WorkerId>,
     pub may_revive: bool,
     pub is_pausing: bool,
     /// The bytes of large temporary files that they have been allowed to copy during this pause.

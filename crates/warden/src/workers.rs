@@ -338,8 +338,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
             }
             FromWorker::Renew => grant()?,
             FromWorker::Starving => super::input::note_reading(term)?,
+            FromWorker::Settling(true) => term.with(|state| _ = state.run.workers.settling.insert(id))?,
+            FromWorker::Settling(false) => term.with(|state| _ = state.run.workers.settling.remove(&id))?,
             FromWorker::Paused(standing) => term.with(|state| {
-                let WorkerState { all, is_pausing, .. } = &mut state.run.workers;
+                let WorkerState { all, is_pausing, settling, .. } = &mut state.run.workers;
+                settling.remove(&id);
                 match all.get_mut(&id) {
                     Some(worker) if *is_pausing => worker.phase = Phase::Paused(standing),
                     _ => drop(go()),

@@ -58,6 +58,32 @@ fn one_that_main_has_blocked_is_taken_while_each_checkpoint_waits_for_main_in_va
     assert_eq!(sandbox.run(&format!("run {options} -- ./blocked_alarm")).success(), "rung\n");
 }
 
+fn assert_all_stood_still(play: Play) {
+    fs::write(play.sandbox.path("one"), "").unwrap();
+    let finished = play.job.finish();
+    assert!(!finished.stderr.contains("stand still"), "{finished:?}");
+    assert_eq!(finished.success(), "right\n");
+}
+
+#[test]
+fn a_thread_whose_pages_take_seconds_to_come_is_waited_for() {
+    let options = "--checkpoint-every 2s --copies 1 --link 1ms,400K";
+    assert_all_stood_still(Play::on(stage_of(PAUSED), options, "long_faults"));
+}
+
+#[test]
+fn a_machine_that_is_held_up_for_seconds_spoils_no_checkpoint() {
+    let play = Play::on(stage_of(PAUSED), "--checkpoint-every 300ms", "idles");
+    for _ in 0..2 {
+        let node = await_checkpoint(&play.sandbox)["nodes"][1]["pid"].as_u64().unwrap() as u32;
+        signal(node, Signal::STOP);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        signal(node, Signal::CONT);
+    }
+    await_checkpoint(&play.sandbox);
+    assert_all_stood_still(play);
+}
+
 #[test]
 fn a_thread_that_has_jumped_out_of_the_start_of_a_join_is_still_saved() {
     Play::on(stage_of(PAUSED), OFTEN, "early_jumps").go_back_to_a_checkpoint().assert_right();

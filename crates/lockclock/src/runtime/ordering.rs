@@ -257,14 +257,14 @@ pub fn retire() {
 }
 
 /// As [`pause::settle`], and leaves the worker no page for which another could wait.
-pub fn settle() -> Standing {
-    let standing = pause::settle();
+pub fn settle(is_settling: &mut impl FnMut(bool)) -> Standing {
+    let standing = pause::settle(is_settling);
     IS_WITHHOLDING.set(false);
     if !with_driver(|driver| driver.worker().has_exclusive_pages()) {
         return standing;
     }
     show();
-    pause::settle()
+    pause::settle(is_settling)
 }
 
 /// A handler may have interrupted a call for which the worker keeps its pages, or that is to bring one.

@@ -145,14 +145,16 @@ pub fn during(stand_still: impl FnOnce()) {
     });
 }
 
-/// Takes the call in progress to its end, or to where it only waits for another worker.
-pub fn settle() -> Standing {
+/// Takes the call in progress to its end, or to where it only waits for another worker. Before each wait it tells `is_settling`
+/// whether it will get there although the others stand still.
+pub fn settle(is_settling: &mut impl FnMut(bool)) -> Standing {
     loop {
         let ticket = runtime().news().ticket();
-        match with_driver(|driver| driver.standing()) {
-            Some(standing) => return standing,
-            None => ticket.wait(Some(Deadline::after(SETTLING_PACE))),
+        if let Some(standing) = with_driver(|driver| driver.standing()) {
+            return standing;
         }
+        is_settling(!with_driver(|driver| driver.worker().may_await_another()));
+        ticket.wait(Some(Deadline::after(SETTLING_PACE)));
     }
 }
 

@@ -83,6 +83,11 @@ pub fn ask(socket: RawFd, message: &[u8]) -> ToWorker {
     or_wait(warden::send(borrow(socket), message).and_then(|()| warden::receive(borrow(socket))))
 }
 
+/// For a message that is not answered.
+pub fn tell_control(message: &FromWorker) {
+    or_wait(warden::send(borrow(CONTROL.load(Relaxed)), &encode(message)))
+}
+
 pub fn ask_control(message: &FromWorker) -> ToWorker {
     ask(CONTROL.load(Relaxed), &encode(message))
 }

@@ -69,6 +69,8 @@ pub struct Census {
     laps: BTreeSet<u32>,
     /// What the registry says, as read during this census.
     pub roster: Option<Roster>,
+    /// Whether a worker is on its way to standing still, and waits only for nodes.
+    pub has_settling: bool,
 }
 
 impl Census {
@@ -100,6 +102,7 @@ impl Census {
         self.add_passes(&other.passes);
         self.standing.extend(other.standing);
         self.laps.extend(other.laps);
+        self.has_settling |= other.has_settling;
         Self { roster: self.roster.or(other.roster), ..self }
     }
 

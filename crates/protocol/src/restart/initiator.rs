@@ -15,6 +15,7 @@ mod exposure;
 mod haste;
 mod opening;
 mod output;
+mod patience;
 mod regroup;
 mod room;
 mod salvage;
@@ -28,6 +29,7 @@ use super::{
 };
 use crate::job::{Ending, Mode};
 use lockclock_memory::PAGE_SIZE;
+use patience::{PAUSE_PATIENCE, Patience};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,10 +50,6 @@ const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
 /// Each is begun early enough to be whole when the last is this old, unless the job would then run less than so many times as long as it pauses.
 const MOST_AT_RISK: Duration = Duration::from_secs(60);
 const LEAST_RUN_PER_PAUSE: u32 = 16;
-/// How long the job is kept waiting for its last worker to stand still.
-const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
-/// With `--data` that time begins again at each new record of the undo log, for so long in all.
-const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
@@ -796,9 +794,9 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
-        let (start, mut earlier) = (self.term.now(), Census::default());
-        let (mut progress, mut logged) = (start, 0);
-        while self.term.now() - progress < self.pause_patience {
+        let (rules, mut earlier) = (self.term.rules(), Census::default());
+        let mut patience = Patience::new(self.term.now(), self.pause_patience, rules.job.failure_timeout);
+        while !patience.has_run_out(self.term.now()) {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
             // Nor can one whose first touch is held.
@@ -810,13 +808,12 @@ impl<D: Driver> Initiator<'_, D> {
             } else if is_consistent(&earlier, &later) {
                 return Ok(later);
             }
+            patience.handle_census(&later, self.term.now());
             earlier = later;
-            // A worker whose call waits in line for the disks cannot stand still either, but that line is getting shorter.
-            let now_logged =
-                self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
-            let may_wait = self.term.rules().has_data && self.term.now() - start < LOGGING_PATIENCE;
-            if std::mem::replace(&mut logged, now_logged) < now_logged && may_wait {
-                progress = self.term.now();
+            if rules.has_data {
+                let logged =
+                    self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
+                patience.handle_log(logged, self.term.now());
             }
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));

@@ -10,7 +10,7 @@ use crate::base::context::{MAIN, in_program, is_rank, me};
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::{actions, image, signals};
 use crate::restart::{CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, connect, files, is_active};
-use crate::restart::{former_ids, inherited, inodes, termination};
+use crate::restart::{former_ids, inherited, inodes, tell_control, termination};
 use crate::services::{mappings, output};
 use crate::trap::{dispatch, strays};
 use crate::{atomics, remote};
@@ -156,7 +156,7 @@ fn stand_still() {
         let blocked = Signals::ALL_BUT_TRAPS.block_exactly();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
-            order = ask_control(&FromWorker::Paused(runtime::ordering::settle()));
+            order = ask_control(&FromWorker::Paused(settle()));
         }
         match order {
             ToWorker::Prepare if OUTLIVES_MAIN.get() => refuse("has called pthread_exit".into()),
@@ -165,6 +165,16 @@ fn stand_still() {
         }
         blocked.block_exactly();
     });
+}
+
+/// Finishes what the worker is in the middle of. The warden hears whether that is worth waiting for.
+fn settle() -> warden::Standing {
+    let mut told = false;
+    runtime::ordering::settle(&mut |is_settling| {
+        if std::mem::replace(&mut told, is_settling) != is_settling {
+            tell_control(&FromWorker::Settling(is_settling));
+        }
+    })
 }
 
 /// Tells the warden why the worker cannot be saved, and returns when that says go.

@@ -15,17 +15,22 @@ use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::{Mode, OFlags, RawDir};
 use rustix::thread::futex;
 use std::arch::{asm, naked_asm};
+use std::ffi::CStr;
 use std::mem::MaybeUninit;
 use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-/// The most threads in a process that is saved: it has a deputy for each worker that uses its files.
-const MAX_THREADS: usize = 1 << 14;
-/// How long the other threads get to stop, and how often they are counted.
+/// The most threads in a process that is saved. It has a deputy for each worker that uses its files, and a job has fewer workers.
+const MAX_THREADS: usize = 1 << 16;
+/// Linux gives no thread a higher id.
+const MAX_ID: usize = 1 << 22;
+/// How long a thread gets to stop if it sleeps. One that waits for a core or a disk gets the failure timeout.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// How often the threads are counted.
 const PACE: Duration = Duration::from_micros(20);
 /// How far into its record of a thread libc may keep the thread's id.
 const RECORD_WORDS: usize = 512;
@@ -43,6 +48,8 @@ struct Thread {
 // SAFETY: all its fields are integers.
 static THREADS: [Thread; MAX_THREADS] = unsafe { std::mem::zeroed() };
 static COUNT: AtomicUsize = AtomicUsize::new(0);
+/// A bit for the id of each of those.
+static HALTED: [AtomicU64; MAX_ID / 64] = [const { AtomicU64::new(0) }; MAX_ID / 64];
 /// Odd while threads are to stand still.
 static ROUND: AtomicU32 = AtomicU32::new(0);
 /// Where in its record of a thread libc keeps the thread's id.
@@ -89,7 +96,7 @@ pub fn find_id_word() {
 /// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's and the
 /// locale's do.
 fn is_any_owner() -> bool {
-    let is_ours = |id| id == signals::own_thread() || listed().iter().any(|it| it.id.load(SeqCst) == id);
+    let is_ours = |id| id == signals::own_thread() || is_halted(id);
     let is_mutex = |lock: &[i32]| matches!(*lock, [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE, ..] if is_ours(owner));
     // Its state has the two bits of a writer, and both its futexes are taken. Ids can be small, so all of it must fit.
     let is_written = |lock: &[i32]| matches!(*lock, [state, _, 1 | 3, 1 | 3, 0, 0, writer, 0] if state & 3 == 3 && is_ours(writer));
@@ -123,6 +130,15 @@ fn listed() -> &'static [Thread] {
     &THREADS[..COUNT.load(SeqCst).min(MAX_THREADS)]
 }
 
+fn mark(id: libc::pid_t, is_halted: bool) {
+    let (word, bit) = (&HALTED[id as usize / 64], 1 << (id % 64));
+    _ = if is_halted { word.fetch_or(bit, SeqCst) } else { word.fetch_and(!bit, SeqCst) };
+}
+
+fn is_halted(id: libc::pid_t) -> bool {
+    HALTED.get(id as usize / 64).is_some_and(|word| word.load(SeqCst) >> (id % 64) & 1 == 1)
+}
+
 /// Lists the calling thread, and runs `wait`. True if it has returned in a copy of the process.
 pub fn suspend(wait: &mut dyn FnMut()) -> bool {
     extern "C" fn run(work: &mut &mut dyn FnMut()) {
@@ -136,7 +152,10 @@ pub fn suspend(wait: &mut dyn FnMut()) -> bool {
     thread.record.store(record, SeqCst);
     let mut work = || {
         thread.id.store(id, SeqCst);
+        mark(id, true);
         wait();
+        // One that came too late for its round may be missing from the next one's list.
+        mark(id, false);
     };
     let registrations = Registrations::capture(record, record + ID_OFFSET.load(SeqCst));
     let register = kernel_state::THREAD.capture();
@@ -227,40 +246,69 @@ pub fn release() {
 
 /// Has every other thread stand still until [`release`]. One of the runtime's may be in the middle of allocating.
 pub fn halt_others() -> Result<(), String> {
-    listed().iter().for_each(|thread| thread.id.store(0, SeqCst));
+    listed().iter().for_each(|thread| mark(thread.id.swap(0, SeqCst), false));
     COUNT.store(0, SeqCst);
     PENDING.store(0, SeqCst);
     ROUND.fetch_add(1, SeqCst);
-    let deadline = Deadline::after(PATIENCE);
-    while signal_others() != Ok(0) || listed().len() == MAX_THREADS {
-        if deadline.has_passed() {
-            release();
-            return Err("has a thread that does not stand still".into());
+    let obstacle = match await_halts() {
+        Err(obstacle) => obstacle,
+        Ok(()) if is_any_owner() => {
+            "is loading a library or a locale, or holds a private read-write lock or recursive mutex"
+        }
+        Ok(()) => return Ok(()),
+    };
+    release();
+    Err(obstacle.into())
+}
+
+/// Signals the other threads until all stand still. It gives up once none has halted for a while, and the rest sleep.
+fn await_halts() -> Result<(), &'static str> {
+    let timeout = Deadline::after(lockclock::runtime::welcome().job.failure_timeout);
+    let (mut deadline, mut halted) = (Deadline::after(PATIENCE), 0);
+    loop {
+        let (is_late, mut has_hope) = (deadline.has_passed(), false);
+        let left = for_each_unhalted(|id, folder, name| {
+            has_hope = has_hope || is_late && is_held_up(folder, name).unwrap_or(true);
+            signals::send_here(id, PAUSE_SIGNAL);
+        });
+        // The caller needs a place too.
+        if listed().len() == MAX_THREADS {
+            return Err("has more threads than a checkpoint can keep");
+        } else if left == Ok(0) {
+            return Ok(());
+        } else if is_late {
+            has_hope |= std::mem::replace(&mut halted, listed().len()) < halted;
+            if !has_hope || timeout.has_passed() {
+                return Err("has a thread that does not stand still");
+            }
+            deadline = Deadline::after(PATIENCE);
         }
         let _ = rustix::thread::nanosleep(&PACE.try_into().expect("it is short"));
     }
-    if is_any_owner() {
-        release();
-        return Err(
-            "is loading a library or a locale, or holds a private read-write lock or recursive mutex".into(),
-        );
-    }
-    Ok(())
 }
 
-/// Signals the threads that do not yet stand still, and counts them.
-fn signal_others() -> rustix::io::Result<usize> {
+/// Visits the other threads that do not yet stand still, with their folders in `/proc`, and counts them.
+fn for_each_unhalted(mut visit: impl FnMut(libc::pid_t, BorrowedFd, &CStr)) -> rustix::io::Result<usize> {
     let tasks = rustix::fs::open(c"/proc/self/task", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
     let (mut buffer, mut count) = ([MaybeUninit::uninit(); 4096], 0);
-    let (mut entries, own) = (RawDir::new(tasks, &mut buffer), signals::own_thread());
+    let (mut entries, own) = (RawDir::new(&tasks, &mut buffer), signals::own_thread());
     while let Some(entry) = entries.next().transpose()? {
         let id = entry.file_name().to_str().ok().and_then(|name| name.parse().ok());
-        if let Some(id) = id.filter(|&id| id != own && listed().iter().all(|it| it.id.load(SeqCst) != id)) {
-            signals::send_here(id, PAUSE_SIGNAL);
+        if let Some(id) = id.filter(|&id| id != own && !is_halted(id)) {
+            visit(id, tasks.as_fd(), entry.file_name());
             count += 1;
         }
     }
     Ok(count)
+}
+
+/// Whether a thread wants a core or waits for a disk. It allocates nothing, since a halted thread may have the heap's lock.
+fn is_held_up(tasks: BorrowedFd, name: &CStr) -> rustix::io::Result<bool> {
+    let folder = rustix::fs::openat(tasks, name, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    // The state follows the id and a name of up to 15 bytes, in brackets. All the rest are numbers.
+    let mut start = [0; 64];
+    rustix::io::read(rustix::fs::openat(folder, c"stat", OFlags::CLOEXEC, Mode::empty())?, &mut start)?;
+    Ok(matches!(start.rsplit(|&byte| byte == b')').next(), Some([_, b'R' | b'D', ..])))
 }
 
 /// Where a copy begins, as the first thread, with all signals blocked. It starts every other thread, and then becomes
