@@ -1471,6 +1471,34 @@ fn lose_a_machine_with(spare_megabytes: u64) -> Finished {
     job.finish()
 }
 
+/// Loses a machine once the flags in `/proc/cpuinfo` have changed in this way.
+fn lose_a_machine_as_flags_change(saved: &str, now: &str) -> Finished {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/harness/count_until_told.c", &[]);
+    let set_flags =
+        |flags| fs::write(sandbox.path("cpuinfo"), format!("flags\t\t: fpu sse2 {flags}\n")).unwrap();
+    set_flags(saved);
+    let run = format!("./lockclock run --nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.shell(&format!(
+        "exec unshare -cm --keep-caps sh -c 'mount --bind cpuinfo /proc/cpuinfo && exec {run} -- ./count_until_told'"
+    ));
+    let status = await_status(&sandbox, "a checkpoint", |it| it["checkpoints"].as_u64() >= Some(1));
+    // So that no checkpoint has the new flags.
+    signal(parent(status["nodes"][0]["pid"].as_u64().unwrap() as u32), Signal::STOP);
+    set_flags(now);
+    kill_mains_machine(&status);
+    fs::write(sandbox.path("finish"), "").unwrap();
+    job.finish()
+}
+
+#[test]
+fn a_worker_is_not_brought_back_on_a_processor_that_lacks_its_instructions() {
+    let finished = lose_a_machine_as_flags_change("avx2 avx512bw", "avx2");
+    assert_eq!(finished.status.code(), Some(70), "{finished:?}");
+    assert!(finished.stderr.contains("processor had avx512bw, and there is no such one on"), "{finished:?}");
+    lose_a_machine_as_flags_change("avx2 ibrs", "avx2 avx512bw").success();
+}
+
 #[test]
 fn survivors_with_little_memory_give_up_copies_and_go_on() {
     let finished = lose_a_machine_with(48);

@@ -520,6 +520,8 @@ pub struct Name {
 pub struct Blueprint {
     /// Its mappings, in order.
     pub mappings: Vec<Mapping>,
+    /// The features of the processor that it ran on.
+    pub processor: std::collections::BTreeSet<String>,
 }
 
 /// One private mapping.

@@ -614,7 +614,9 @@ impl Host for Machine {
         let mut workers =
             shares.iter().flat_map(|share| share.processes.keys().map(move |&worker| (worker, share)));
         let checked = workers.try_for_each(|(worker, share)| {
-            process::check_backing(&process::blueprint(worker, share), stays)
+            let blueprint = process::blueprint(worker, share);
+            super::processor::check(&blueprint.processor)
+                .and_then(|()| process::check_backing(&blueprint, stays))
         });
         checked.map_err(|what| Failure::Obstacle(format!("{what} on {}", self.term.host(self.term.me()))))
     }

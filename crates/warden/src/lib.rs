@@ -50,6 +50,7 @@ mod outage;
 mod output;
 mod pace;
 mod process;
+mod processor;
 mod relay;
 mod run;
 mod sightings;

@@ -335,9 +335,8 @@ pub fn read(
         }
     }
     mappings.extend(shared.iter().map(|range| Mapping::blank(range.clone(), ProtFlags::empty())));
-    share
-        .processes
-        .insert(worker, postcard::to_stdvec(&Blueprint { mappings }).map_err(io::Error::other)?.into());
+    let blueprint = Blueprint { mappings, processor: super::processor::features() };
+    share.processes.insert(worker, postcard::to_stdvec(&blueprint).map_err(io::Error::other)?.into());
     Ok(())
 }
 
