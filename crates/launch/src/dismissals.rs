@@ -6,6 +6,7 @@
 use super::cluster::Role;
 use super::setting::Setting;
 use crate::threads;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
@@ -49,11 +50,21 @@ fn write(note: &Path, number: u32) -> io::Result<()> {
 pub fn look(note: PathBuf, then: fn(&Path)) -> Receiver<Option<u32>> {
     let (sender, found) = mpsc::channel();
     threads::spawn(move || {
+        renew(&note);
         let number = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok());
         then(&note);
         sender.send(number)
     });
     found
+}
+
+/// An NFS client remembers for up to a minute that a name was missing, unless it sees that its folder has changed. The writer may have
+/// made all of [`FOLDER`].
+fn renew(note: &Path) {
+    let folders = Vec::from_iter(note.ancestors().skip(1).take(Path::new(FOLDER).iter().count() + 1));
+    for folder in folders.into_iter().rev() {
+        _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+    }
 }
 
 /// Reads a note's number and removes it.
