@@ -12,6 +12,7 @@ pub mod corner;
 pub mod descendants;
 pub mod descriptor;
 pub mod file_locks;
+pub mod file_systems;
 pub mod futex;
 pub mod guards;
 pub mod holds;

@@ -32,8 +32,6 @@ pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 pub const CLAIM_MARK: u32 = libc::S_ISVTX;
 /// How the names of the files begin in which wardens keep old bytes. The program finds none in a listing.
 pub const STASH_PREFIX: &str = ".lockclock-stash-";
-/// The kinds of file system that only one kernel uses: ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
-pub const LOCAL_KINDS: [i64; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
 /// How the names of the memory files begin that a worker shares with its node.
 pub const NODES_FILES: &str = "/memfd:lockclock";
 

@@ -8,6 +8,7 @@ use lockclock_launch::terminal::say;
 use lockclock_launch::threads;
 use lockclock_node::claim;
 use lockclock_protocol::restart::{Length, Lengths, Place};
+use lockclock_sys::file_systems::Kind;
 use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
@@ -19,10 +20,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex};
 use std::time::SystemTime;
-
-/// Kinds of file system whose servers have all of a file once it is closed, and the one that only mounts others. Looking
-/// at one that the job never uses could take for ever.
-const LEFT_ALONE: [&str; 6] = ["nfs", "nfs4", "cifs", "smb3", "fuse", "autofs"];
 
 /// The mount points whose faults have been told of.
 static WARNED_OF: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
@@ -151,8 +148,10 @@ fn mount_points(mounts: &[u8]) -> BTreeSet<PathBuf> {
 fn writable_mount(line: &[u8]) -> Option<(&[u8], PathBuf)> {
     let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
     let [_, _, device, _, point, options, rest @ ..] = &fields[..] else { return None };
-    let kind = rest.iter().skip_while(|&&field| field != b"-").nth(1)?.split(|&byte| byte == b'.').next()?;
-    let needs_sync = options.starts_with(b"rw") && !LEFT_ALONE.iter().any(|it| it.as_bytes() == kind);
+    let kind = rest.iter().skip_while(|&&field| field != b"-").nth(1)?;
+    // Looking at one that the job never uses could take for ever. The last only mounts others.
+    let needs_sync =
+        options.starts_with(b"rw") && !Kind::named(kind).takes_late_writes() && kind != b"autofs";
     needs_sync.then(|| (*device, unescape(point)))
 }
 

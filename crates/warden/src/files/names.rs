@@ -3,54 +3,42 @@
 use super::links::MAX_LINKS;
 use super::sight;
 use lockclock_protocol::restart::Place;
-use lockclock_sys::warden::{LOCAL_KINDS, Name, is_systems};
+use lockclock_sys::file_systems::Kind;
+use lockclock_sys::warden::{Name, is_systems};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
-const SHARED_KINDS: [i64; 9] = [
-    0x6969,
-    0x0bd0_0bd0,
-    0x4750_4653,
-    0x00c3_6400,
-    0x1983_0326,
-    0xaad7_aaea,
-    0x1803_1977,
-    0xff53_4d42,
-    0xfe53_4d42,
-];
-
 /// Where a name is, which need not exist, for a machine with these disks.
 pub fn place_of(path: &Path, disks: u64) -> Place {
-    let is_shared = kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind));
-    Place { disks: (!is_shared).then_some(disks), path: path.into() }
+    Place { disks: (!kind_of(path).is_shared()).then_some(disks), path: path.into() }
 }
 
-/// Whether it is on a kind that only this kernel uses.
+/// Whether it is on a kind of file system that only this kernel uses.
 pub fn is_local(path: &Path) -> bool {
-    kind_of(path).is_some_and(|kind| LOCAL_KINDS.contains(&kind))
+    kind_of(path) == Kind::Local
 }
 
-/// Whether it is on a kind that is known to keep modes, times and inodes as POSIX says: those, NFS, Lustre, GPFS, Ceph or BeeGFS.
+/// As [`Kind::is_posix`].
 pub fn is_posix(path: &Path) -> bool {
-    is_local(path) || kind_of(path).is_some_and(|kind| SHARED_KINDS[..5].contains(&kind))
+    kind_of(path).is_posix()
 }
 
-/// Whether it is on a kind that takes a machine's calls whenever they come: NFS, SMB or FUSE. The servers of the others turn away a
-/// machine that they have given up.
+/// As [`Kind::takes_late_writes`].
 pub fn takes_late_writes(path: &Path) -> bool {
-    kind_of(path)
-        .is_some_and(|kind| [0x6969, 0xff53_4d42, 0xfe53_4d42, libc::FUSE_SUPER_MAGIC].contains(&kind))
+    kind_of(path).takes_late_writes()
 }
 
 /// Whether it is on a kind that other machines may use while this one keeps writes in its cache: a shared one, or FUSE.
 pub fn keeps_writes(path: &Path) -> bool {
-    kind_of(path).is_some_and(|kind| SHARED_KINDS.contains(&kind) || kind == libc::FUSE_SUPER_MAGIC)
+    let kind = kind_of(path);
+    kind.is_shared() || kind == Kind::Fuse
 }
 
 /// The kind of the file system that it is on.
-fn kind_of(path: &Path) -> Option<i64> {
-    path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).map(|it| it.f_type)
+fn kind_of(path: &Path) -> Kind {
+    path.ancestors()
+        .find_map(|it| rustix::fs::statfs(it).ok())
+        .map_or(Kind::Unknown, |it| Kind::of(it.f_type))
 }
 
 /// The absolute form of a process's name, with its links still in it, unless it is the system's.

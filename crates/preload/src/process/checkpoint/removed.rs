@@ -2,6 +2,7 @@
 
 use crate::restart::ask_control;
 use lockclock_sys::file_locks::is_open_elsewhere;
+use lockclock_sys::file_systems::Kind;
 use lockclock_sys::warden::{FromWorker, ToWorker};
 use rustix::fs::{
     MemfdFlags, Mode, OFlags, SeekFrom, Stat, fchmod, fcntl_getfl, fcntl_setfl, fstat, memfd_create, seek,
@@ -98,5 +99,5 @@ impl Removed {
 
 /// NFS refuses a lease to anyone who has no delegation.
 fn is_local(file: BorrowedFd) -> bool {
-    rustix::fs::fstatfs(file).is_ok_and(|it| lockclock_sys::warden::LOCAL_KINDS.contains(&it.f_type))
+    rustix::fs::fstatfs(file).is_ok_and(|it| Kind::of(it.f_type) == Kind::Local)
 }

@@ -12,6 +12,7 @@ use crate::base::system_call::SystemCall;
 use libc::{major, makedev, minor, stat, statx};
 use lockclock::interpose::Use;
 use lockclock_sys::clock;
+use lockclock_sys::file_systems::Kind;
 use rustc_hash::FxBuildHasher;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -20,8 +21,8 @@ use std::sync::OnceLock;
 /// No driver has this.
 const MAJOR: u32 = 4094;
 
-/// The file systems that need no tokens, and that all machines share or that hold no files.
-const COMMON: [&[u8]; 8] = [b"lustre", b"gpfs", b"gfs2", b"ocfs2", b"proc", b"sysfs", b"devpts", b"devtmpfs"];
+/// The file systems that hold no files, and so may show one device on all machines, as a cluster's do.
+const WITHOUT_FILES: [&[u8]; 4] = [b"proc", b"sysfs", b"devpts", b"devtmpfs"];
 
 /// What this machine's list of mounts says of a device.
 #[derive(Clone, Copy, Default)]
@@ -74,7 +75,7 @@ impl Mount {
         });
         its.min().map_or(Self::default(), |(place, kind, options)| Self {
             place: Some(FxBuildHasher.hash_one(place)),
-            is_common: COMMON.contains(&kind),
+            is_common: Kind::named(kind) == Kind::Cluster || WITHOUT_FILES.contains(&kind),
             is_cached_on_disk: options.split(|&byte| byte == b',' || byte == b'=').any(|it| it == b"fsc"),
             keeps_own_locks: ask_for_own_locks(options) || is_fuse_with_own_locks(kind),
         })

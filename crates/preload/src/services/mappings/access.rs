@@ -14,21 +14,13 @@ use crate::restart;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
+use lockclock_sys::file_systems::Kind;
 use rustix::fs::{OFlags, SealFlags, fcntl_get_seals, fcntl_getfl, fstatfs};
 use rustix::io::{Errno, pread};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::os::fd::{AsRawFd, BorrowedFd};
-
-/// The file systems of which only one kernel has a cache. The second stands for ext2 to ext4.
-const LOCAL_FILE_SYSTEMS: [libc::c_long; 5] = [
-    libc::TMPFS_MAGIC,
-    libc::EXT4_SUPER_MAGIC,
-    libc::XFS_SUPER_MAGIC,
-    libc::BTRFS_SUPER_MAGIC,
-    libc::OVERLAYFS_SUPER_MAGIC,
-];
 
 #[derive(Clone, Copy)]
 pub enum File<'a> {
@@ -90,7 +82,7 @@ impl File<'_> {
     pub fn is_local(self) -> bool {
         let look =
             |file: BorrowedFd, ()| runtime::on_private_stack(move || fstatfs(file)).map(|it| it.f_type);
-        self.run(look, ()).is_ok_and(|kind| LOCAL_FILE_SYSTEMS.contains(&kind))
+        self.run(look, ()).is_ok_and(|kind| Kind::of(kind) == Kind::Local)
     }
 
     /// The worker whose process has the descriptor.
