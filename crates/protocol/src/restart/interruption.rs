@@ -10,8 +10,10 @@ use std::time::Duration;
 
 /// What is in the way of a checkpoint that would not be whole before the SIGKILL that follows a SIGTERM.
 pub(super) const IS_TOO_SLOW: &str = "what has changed cannot be sent in the time that SIGTERM leaves";
-/// A link's pace is not judged by less than this.
+/// A link's pace is not judged by less than this, nor by less than this part of the time that is left. Any member's verdict ends the
+/// attempt, and among many machines one is always slow for a moment.
 const LEAST_SAMPLE: Duration = Duration::from_secs(2);
+const SAMPLES_IN_TIME_LEFT: u32 = 3;
 
 /// Why an attempt is given up.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +71,8 @@ pub(super) fn is_cancellation(obstacle: &str) -> bool {
 
 /// Whether so many pieces that are `left` would take longer than is `allowed`, when so many have been `taken` in a `span`.
 pub(super) fn would_be_late(taken: usize, span: Duration, left: usize, allowed: Duration) -> bool {
-    span >= LEAST_SAMPLE && span.as_secs_f64() * left as f64 > allowed.as_secs_f64() * taken as f64
+    span >= LEAST_SAMPLE.max(allowed / SAMPLES_IN_TIME_LEFT)
+        && span.as_secs_f64() * left as f64 > allowed.as_secs_f64() * taken as f64
 }
 
 impl State {
@@ -103,5 +106,6 @@ mod tests {
         assert!(would_be_late(60, seconds(10), 390, seconds(22)));
         assert!(!would_be_late(390, seconds(65), 60, seconds(22)));
         assert!(!would_be_late(0, seconds(1), 390, seconds(22)));
+        assert!(!would_be_late(30, seconds(2), 570, seconds(18)));
     }
 }
