@@ -154,7 +154,7 @@ impl Folder {
         Ok(())
     }
 
-    pub fn keep_records(&self, interval: CheckpointId, records: &[Record]) -> io::Result<()> {
+    pub fn keep_records(&self, interval: CheckpointId, records: &[&Record]) -> io::Result<()> {
         let file = self.claim.open(HERITAGE, OFlags::WRONLY | OFlags::APPEND)?;
         let file = &mut self.writes.pace(&file);
         append(file, &(interval, records)).and_then(|()| file.flush())

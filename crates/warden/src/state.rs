@@ -3,6 +3,7 @@
 //! There is one lock. Those who work for an incarnation wait on it in plain, blocking code, and every wait ends with
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
+mod scribe;
 mod showing;
 
 use super::files::stash;
@@ -15,7 +16,6 @@ use lockclock_launch::nodes::rewrites;
 use lockclock_launch::report::Progress;
 use lockclock_launch::setting::Setting;
 use lockclock_launch::terminal::say;
-use lockclock_launch::threads;
 use lockclock_launch::turns::key_of;
 use lockclock_launch::units::show_time;
 use lockclock_protocol::restart::{
@@ -25,7 +25,6 @@ use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
@@ -373,30 +372,15 @@ impl Term {
             Note::Undo(_, interval, records, _) if self.warden.folder.is_some() => {
                 if state.logic.admit(*interval, records) {
                     // The scribe leaves only when the incarnation is over.
-                    let _ = state.run.scribe.get_or_insert_with(|| self.start_scribe()).send((from, note));
+                    let _ = state
+                        .run
+                        .scribe
+                        .get_or_insert_with(|| scribe::start(self.clone()))
+                        .send((from, note));
                 }
             }
             _ => state.logic.handle_note(from, note),
         }
-    }
-
-    /// A thread that puts the notes of the undo log on disk, in their order, and only then has them handled.
-    fn start_scribe(&self) -> Sender<(Peer, Note)> {
-        let (term, (sender, notes)) = (self.clone(), mpsc::channel());
-        threads::spawn(move || {
-            notes.into_iter().try_for_each(|(from, note)| {
-                let _journal = term.lock_journal();
-                term.check(&term.warden.lock())?;
-                if let Note::Undo(_, interval, records, _) = &note
-                    && !records.iter().all(|it| matches!(it, lockclock_protocol::restart::Record::Advance(_)))
-                {
-                    term.write(|folder| folder.keep_records(*interval, records))
-                        .map_err(|it| term.stop(it))?;
-                }
-                term.with(|state| state.logic.handle_note(from, note))
-            })
-        });
-        sender
     }
 }
 
