@@ -173,8 +173,11 @@ int main(int count, char **arguments) {
     }
     if (has("first_child")) CHECK(system("true") == 0);
     if (has("scribbler")) CHECK(system("for disk in other*/; do echo image > \"$disk\"image || :; done 2>&-") == 0);
-    long start = has("large_tmpfile") ? 256 << 20 : 0;
-    if (has("tmpfile") || start) CHECK((scratch = tmpfile()) && fseek(scratch, start, SEEK_SET) == 0);
+    long start = has("large_tmpfile") ? 256 << 20 : has("sparse_tmpfile") ? 1L << 40 : 0;
+    if (has("tmpfile") || start) CHECK(scratch = tmpfile());
+    static char zeroes[1 << 20];
+    for (long at = 0; has("large_tmpfile") && at < start; at += sizeof zeroes) CHECK(fwrite(zeroes, sizeof zeroes, 1, scratch));
+    if (start) CHECK(fseek(scratch, start, SEEK_SET) == 0);
     CHECK((traces = fopen("traces", "w")) && pthread_barrier_init(&barrier, NULL, THREADS) == 0);
     has("blocked") ? sigfillset(&all) : sigemptyset(&all);
     pthread_sigmask(SIG_BLOCK, &all, &usual);

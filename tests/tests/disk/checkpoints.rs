@@ -67,6 +67,11 @@ fn the_last_checkpoint_has_a_temporary_file_that_is_too_large_for_the_others() {
 }
 
 #[test]
+fn the_holes_of_such_a_file_take_no_memory() {
+    stops_and_resumes("sparse_tmpfile", |job| signal(job.pid(), Signal::TERM));
+}
+
+#[test]
 fn sigterm_may_come_again_and_again() {
     stops_and_resumes("", |job| {
         while is_alive(job.pid()) {
