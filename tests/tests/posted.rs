@@ -154,6 +154,10 @@ fn report_of_story(sandbox: &Sandbox, program: &Path, story: &str) -> serde_json
         "right\n",
         "{story}"
     );
+    report_in(sandbox)
+}
+
+fn report_in(sandbox: &Sandbox) -> serde_json::Value {
     serde_json::from_slice(&std::fs::read(sandbox.path("report.json")).unwrap()).unwrap()
 }
 
@@ -205,4 +209,40 @@ fn a_stack_by_atomics_takes_few_sections() {
     let program = compile(&sandbox, "posted_stories.c", "-DFLUSHES");
     let sections = sections_of_story(&sandbox, &program, "image");
     assert!(sections < 1000, "{sections}");
+}
+
+/// Gives how many sections each story of `posted_merges.c` has had under locks.
+#[track_caller]
+fn merges(compile: fn(&Sandbox, &str, &[&str]) -> PathBuf, stories: &[&str]) -> Vec<u64> {
+    let sandbox = Sandbox::new();
+    compile(&sandbox, "tests/programs/openmp/posted_merges.c", &["-fopenmp"]);
+    let sections = |story| {
+        let job = sandbox.shell(&format!(
+            "ulimit -s 81920; export OMP_NUM_THREADS={THREADS} OMP_STACKSIZE=80M
+             exec ./lockclock run --nodes 3 --workers-per-node 2 --report report.json -- ./posted_merges {story}"
+        ));
+        assert_eq!(job.finish().success(), "right\n", "{story}");
+        report_in(&sandbox)["sections"].as_u64().unwrap()
+    };
+    stories.iter().map(sections).collect()
+}
+
+/// Under the lock each thread would add a section at least.
+#[test]
+fn a_large_array_is_reduced_in_little_memory_and_without_the_lock() {
+    let by_clang = installed(&["clang"]).then_some(Sandbox::compile_by_clang as _);
+    for compile in [Sandbox::compile_marked as _].into_iter().chain(by_clang) {
+        let sections = merges(compile, &["lean", "within"]);
+        assert!(sections.iter().all(|&it| it <= u64::from(THREADS)), "{sections:?}");
+    }
+}
+
+#[test]
+fn its_rounds_do_without_a_thread_that_is_late_or_waits_or_takes_the_lock() {
+    merges(Sandbox::compile_marked, &["straggler", "awaited", "locked"]);
+}
+
+#[test]
+fn they_go_on_beside_handlers_and_other_teams() {
+    merges(Sandbox::compile_marked, &["handlers", "nested"]);
 }

@@ -24,6 +24,8 @@ pub enum Bug {
     WithdrawnArrivalCounts,
     /// A thread settles the log that it had left for a barrier, and does not take its parcel away.
     SettledParcelLeft,
+    /// The rounds of a large merge end when the leader has no more, though others have.
+    RoundsEndWithLeaders,
     /// The parcel of an earlier meeting is applied again.
     OldParcelApplied,
     /// A member goes on before the others have applied their slices.
@@ -478,6 +480,12 @@ pub enum Bug {
     StragglerBlamedThoughNobodyWaits,
     /// A job that has named no mode shows output from which it can still go back.
     OutputFlowsUnbarred,
+    /// The undo log grows for as long as checkpoints are put off.
+    LogHasNoBound,
+    /// It is dropped, and the job may still go back.
+    LogDroppedUnbarred,
+    /// Only the initiator has the output that a checkpoint sends ahead of its manifest.
+    OutputPiecesNotKept,
     /// After it has dropped its checkpoint, the next lacks the pages that have not changed.
     DroppedPagesForgotten,
     /// It drops the parcels of a draft too, and goes on with that attempt.

@@ -139,7 +139,9 @@ extern "C" fn __lockclock_post_section(name: *const c_void, kind: c_uint) -> usi
     if single_thread::has_nobody_to_wake() {
         IS_ADDITIVE.set(true);
     }
-    if !reads {
+    if lock == unnamed(1) && !reads {
+        return posted::sections::begin_merge(super::reduction::merge(named(lock))).into();
+    } else if !reads {
         return posted::sections::begin(named(lock)).into();
     }
     let (team, depth) = with_task(|task| (task.team, task.lineage.active_level));

@@ -14,8 +14,10 @@ use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question, Refusal};
 use lockclock_protocol::posted::Table;
 use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_sys::clock;
 use rustc_hash::FxHashMap;
 use std::mem::MaybeUninit;
+use std::time::Duration;
 
 /// Room for whatever is broadcast with one barrier.
 type Mailbox = MaybeUninit<[u64; 64]>;
@@ -43,10 +45,21 @@ pub struct History {
     barriers: u64,
     /// Those of them that were the program's own, and could have had reductions.
     pub meetings: u64,
+    /// When it passed the last of those barriers.
+    pub met_at: Option<Duration>,
+    pub rounds: Rounds,
     pub next_turn: Turn,
     pub deals: decks::History,
     /// How many `single`s have followed which meeting.
     singles: (u64, u64),
+}
+
+/// What a member knows of the [rounds](lockclock_protocol::posted::Round) of large merges, which have a barrier of their own.
+#[derive(Default)]
+pub struct Rounds {
+    pub passed: u64,
+    /// The name of a merge for which it must attend them before its next meeting.
+    pub attended: Option<LockId>,
 }
 
 impl History {
@@ -153,14 +166,25 @@ impl Team {
 
     /// False if the deadline has passed, and this arrival has not counted.
     pub fn wait_until(self, deadline: Option<Deadline>) -> bool {
+        let has_passed = self.wait_at(self.address(), deadline);
+        if has_passed {
+            self.history(|it| (it.barriers, it.met_at) = (it.barriers + 1, Some(clock::now())));
+        }
+        has_passed
+    }
+
+    /// The same at the barrier of its [`Rounds`].
+    pub fn wait_for_round(self, deadline: Option<Deadline>) -> bool {
+        self.wait_at(Address(self.address().0 + size_of::<Mailbox>() as u64), deadline)
+    }
+
+    fn wait_at(self, address: Address, deadline: Option<Deadline>) -> bool {
         runtime::called_from(call_site());
-        let barrier = Barrier::At { address: self.address(), count: self.size, instance: self.instance };
+        let barrier = Barrier::At { address, count: self.size, instance: self.instance };
         match synchronise_until(Call::Ask(Question::Barrier(barrier)), deadline) {
-            Err(Refusal::TimedOut) => return false,
-            outcome => outcome.expect("a team that loses a member ends the job"),
-        };
-        self.history(|history| history.barriers += 1);
-        true
+            Err(Refusal::TimedOut) => false,
+            outcome => outcome.map(|_| true).expect("a team that loses a member ends the job"),
+        }
     }
 
     pub fn table(self) -> Table {

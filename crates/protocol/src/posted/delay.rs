@@ -37,6 +37,12 @@ impl Delay {
         (self.rest, self.longest_rest) = (rest, rest.max(self.longest_rest));
     }
 
+    /// Whether one that waits for a [round](super::Round) must be settled, though nobody is known to poll. The others may need
+    /// as long again as its thread had `computed`, and without them the rest of its merge takes a turn at a lock.
+    pub fn has_outlasted(&self, now: Duration, computed: Duration) -> bool {
+        self.age(now) >= LONGEST.max(computed)
+    }
+
     /// Whether the log must be settled, in a job that has cores for so many threads. One that `has_poller` may be waiting for it, so
     /// the others' costs count for nothing there.
     pub fn is_over(&self, now: Duration, threads: u32, has_poller: bool) -> bool {

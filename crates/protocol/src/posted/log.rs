@@ -85,13 +85,17 @@ impl Log {
 
     /// Whether its pages had better come to it than it go to them, since they are far smaller.
     pub(super) fn outweighs_its_pages(&self) -> bool {
-        let pages: usize = self.batches.iter().map(|batch| batch.pages.len()).sum();
-        self.bytes > self.limits.sliced_bytes.max(4 * pages * PAGE_SIZE)
+        self.bytes > self.limits.sliced_bytes.max(4 * self.page_count() * PAGE_SIZE)
     }
 
     /// All that it has updates for.
     pub fn pages(&self) -> PageMap {
         self.batches.iter().flat_map(|batch| &batch.pages).map(|log| log.page).collect()
+    }
+
+    /// How many those are, in each of its batches.
+    pub fn page_count(&self) -> usize {
+        self.batches.iter().map(|batch| batch.pages.len()).sum()
     }
 
     /// About how much memory its updates take.
@@ -172,32 +176,45 @@ impl Log {
 
     /// Takes all the updates of an additive section, which has this name.
     pub fn add_section(&mut self, name: LockId, section: &mut Self) {
-        for record in section.records() {
-            self.add_runs(Some(name), record.page, record.runs);
-        }
-        section.clear();
+        self.take_all(Some(name), section);
     }
 
     /// The same for a [reading section](super::Arbiter). Nobody takes its lock until that has been applied, so all before it needs none.
     pub fn add_reading_section(&mut self, name: LockId, section: &mut Self) {
         assert!(self.has_only(name), "the holder of another lock may be waiting for it");
         self.batches.iter_mut().for_each(|batch| batch.name = None);
-        for record in section.records() {
-            self.add_runs(None, record.page, record.runs);
+        self.take_all(None, section);
+    }
+
+    /// Exchanges a section's vectors, which may have many megabytes, for spare ones.
+    fn take_all(&mut self, name: Option<LockId>, section: &mut Self) {
+        for its in section.batches.iter_mut().flat_map(|batch| &mut batch.pages) {
+            its.spill();
+            self.bytes += size_of_val(&its.runs[..]);
+            match self.end_of(name, its.page) {
+                runs if runs.is_empty() => std::mem::swap(runs, &mut its.runs),
+                runs => runs.extend_from_slice(&its.runs),
+            }
         }
         section.clear();
+        section.spare.retain(|runs| runs.capacity() > 0);
     }
 
     /// Adds runs to the last batch, or to a new one if they have another name.
     pub(super) fn add_runs(&mut self, name: Option<LockId>, page: Page, runs: &[u32]) {
+        self.end_of(name, page).extend_from_slice(runs);
+        self.bytes += size_of_val(runs);
+    }
+
+    /// A page's runs in that batch, for a caller that adds whole ones.
+    fn end_of(&mut self, name: Option<LockId>, page: Page) -> &mut Vec<u32> {
         if name.is_some() && self.batches.last().is_none_or(|batch| batch.name != name) {
             self.batches.push(Batch { name, ..Batch::default() });
         }
         let log = self.page(page, Sums::Never);
         log.spill();
-        log.runs.extend_from_slice(runs);
         (log.room, log.sums) = (0, Sums::Never);
-        self.bytes += size_of_val(runs);
+        &mut log.runs
     }
 
     #[inline]
@@ -239,6 +256,11 @@ impl Log {
             pages.iter().map(move |log| Record { batch, name, page: log.page, runs: &log.runs })
         });
         records.collect()
+    }
+
+    /// Frees what it keeps for later updates.
+    pub fn shrink(&mut self) {
+        self.spare = Vec::new();
     }
 
     /// Forgets all its updates.

@@ -2,7 +2,7 @@
 //!
 //! They are relaxed atomic updates whose results are unused, and *additive* sections, which consist of such updates. A thread
 //! keeps them in its [`Log`]. That is applied in one of two ways: the thread [`settle`]s it, or brings it to its team's
-//! barrier, where all the members' logs are [reduced](Member::reduce) at once. All this is built from a worker's ordinary calls.
+//! barrier, where all the members' logs are [reduced](Member::reduce) at once. A large array's merge takes several [`Round`]s. All this is built from a worker's ordinary calls.
 //!
 //! # Why it is safe
 //!
@@ -28,6 +28,7 @@ mod guard;
 mod log;
 mod names;
 mod parcels;
+mod rounds;
 mod runs;
 mod settling;
 mod team;
@@ -37,6 +38,7 @@ pub use delay::Delay;
 pub use guard::Guard;
 pub use log::Log;
 pub use names::Names;
+pub use rounds::Round;
 pub use runs::{Kind, Rounding, Update, replay};
 pub use settling::{Commons, settle};
 pub use team::{Meeting, Member, Table, Teammate};

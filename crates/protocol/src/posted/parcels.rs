@@ -14,6 +14,8 @@ use std::ops::Range;
 const WORD: u64 = size_of::<u32>() as u64;
 /// The meeting, and then the address and the length in words of the index, and of the records.
 const SLOT_HEADER: u64 = 10;
+/// Is added to the meeting by a member that has more for a later [round](super::rounds).
+const HAS_MORE: u64 = 1 << 63;
 /// The page, the name, the batch and the length of the runs.
 const RECORD_HEADER: usize = 6;
 /// A slice, and its place.
@@ -42,6 +44,7 @@ impl Span {
 /// What a slot says.
 pub(super) struct Parcel {
     member: u32,
+    pub has_more: bool,
     pub records: Span,
     /// The records of each slice that it has.
     slices: Vec<(u64, Span)>,
@@ -78,7 +81,15 @@ impl<'a> Packed<'a> {
     }
 
     /// Leaves it for this meeting.
-    pub async fn write(self, slot: Address, room: Option<Address>, meeting: u64, thread: &mut impl Thread) {
+    pub async fn write(
+        self,
+        slot: Address,
+        room: Option<Address>,
+        meeting: u64,
+        has_more: bool,
+        thread: &mut impl Thread,
+    ) {
+        let meeting = if has_more { meeting | HAS_MORE } else { meeting };
         let (in_slot, length) = (after(slot, SLOT_HEADER), self.index.len() as u64);
         let start = room.unwrap_or(after(in_slot, length));
         let index = if length <= SLOT_WORDS { in_slot } else { after(start, self.words) };
@@ -102,10 +113,15 @@ pub(super) async fn find(slots: &[Address], meeting: u64, thread: &mut impl Thre
         let mut header = [0; SLOT_HEADER as usize];
         thread.load(slot, &mut header).await;
         let span = |at: usize| Span { start: Address(join(&header[at..])), words: join(&header[at + 2..]) };
-        let is_current = join(&header) == meeting;
+        let is_current = join(&header) & !HAS_MORE == meeting;
         planted::bug!(OldParcelApplied => let is_current = join(&header) != 0);
         if is_current {
-            parcels.push(Parcel { member, records: span(6), slices: Vec::new() });
+            parcels.push(Parcel {
+                member,
+                has_more: join(&header) & HAS_MORE != 0,
+                records: span(6),
+                slices: Vec::new(),
+            });
             indices.push(span(2));
         }
     }

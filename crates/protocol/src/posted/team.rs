@@ -14,11 +14,12 @@
 use super::parcels::{self, Packed};
 use super::settling::apply;
 use super::{Commons, Log, Thread, get, set, settle};
+use crate::Limits;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 
 /// The pages of a [`Table`]. The leader's has a horizon for each kind of meeting, and then the last meeting that was sliced.
-const LEADERS: u64 = 0;
-const SLICED: u64 = 2;
+pub(super) const LEADERS: u64 = 0;
+pub(super) const SLICED: u64 = 2;
 const WISHES: u64 = 1;
 const SLOTS: u64 = 2;
 /// With more slices than this the members apply them, however small. Their pages would all have to come to the leader.
@@ -39,7 +40,7 @@ impl Table {
         (SLOTS as usize + members as usize) * PAGE_SIZE
     }
 
-    fn word(self, page: u64, index: u64) -> Address {
+    pub(super) fn word(self, page: u64, index: u64) -> Address {
         Address(Page(self.start.0 + page).start().0 + index * size_of::<u64>() as u64)
     }
 
@@ -47,7 +48,7 @@ impl Table {
         self.word(SLOTS + u64::from(member), 0)
     }
 
-    fn slots(self) -> Vec<Address> {
+    pub(super) fn slots(self) -> Vec<Address> {
         (0..self.members).map(|member| self.slot(member)).collect()
     }
 }
@@ -91,10 +92,10 @@ pub trait Teammate: Thread {
 /// One member's part in its team's reductions.
 #[derive(Clone, Debug)]
 pub struct Member {
-    table: Table,
+    pub(super) table: Table,
     /// The leader's is 0.
-    number: u32,
-    meetings: u64,
+    pub(super) number: u32,
+    pub(super) meetings: u64,
 }
 
 impl Member {
@@ -121,7 +122,7 @@ impl Member {
         let until = if goes_on || !log.is_empty() { get(thread, horizon).await } else { 0 };
         let is_expected = meeting <= until;
         if !log.is_empty() {
-            self.leave(log, thread).await;
+            self.leave(log, limits.slice_pages, false, thread).await;
             if !is_expected {
                 set(thread, wish, meeting).await;
             }
@@ -148,22 +149,33 @@ impl Member {
             set(thread, table.word(LEADERS, SLICED), meeting).await;
         }
         thread.meet_again().await;
-        if get(thread, table.word(LEADERS, SLICED)).await == meeting {
-            self.apply_slice(meeting, thread).await;
+        self.finish(thread).await;
+    }
+
+    /// Follows the second barrier.
+    pub(super) async fn finish(&self, thread: &mut impl Teammate) {
+        if get(thread, self.table.word(LEADERS, SLICED)).await == self.meetings {
+            self.apply_slice(self.meetings, thread).await;
             planted::bug!(SlicesNotAwaited => return);
             thread.meet_again().await;
         }
     }
 
-    async fn leave(&self, log: &mut Log, thread: &mut impl Teammate) {
+    pub(super) async fn leave(
+        &self,
+        log: &mut Log,
+        slice_pages: u64,
+        has_more: bool,
+        thread: &mut impl Teammate,
+    ) {
         thread.withhold_nothing().await;
-        let limits = log.limits();
+        let limits = Limits { slice_pages, ..log.limits() };
         let packed = Packed::new(log.records(), &limits);
         let room = match packed.bytes_elsewhere() {
             Some(bytes) => Some(thread.room(bytes).await),
             None => None,
         };
-        packed.write(self.table.slot(self.number), room, self.meetings, thread).await;
+        packed.write(self.table.slot(self.number), room, self.meetings, has_more, thread).await;
     }
 
     /// Passes the first barrier. A log that cannot wait for that is taken back, and settled.
@@ -177,11 +189,18 @@ impl Member {
             } else if thread.try_to_meet(stays).await {
                 return log.clear();
             } else if thread.is_due(log) {
-                settle(log, commons, thread).await;
-                planted::bug!(SettledParcelLeft => continue);
-                set(thread, self.table.slot(self.number), 0).await;
+                self.withdraw(log, commons, thread).await;
             }
         }
+    }
+
+    /// Settles a log in place of leaving it.
+    pub(super) async fn withdraw(&self, log: &mut Log, commons: Commons, thread: &mut impl Teammate) {
+        if !log.is_empty() {
+            settle(log, commons, thread).await;
+            planted::bug!(SettledParcelLeft => return);
+        }
+        set(thread, self.table.slot(self.number), 0).await;
     }
 
     /// Applies this member's share of the parcels of a meeting. The team's barrier must follow.
@@ -196,7 +215,7 @@ impl Member {
 }
 
 /// For the leader: applies the parcels, unless they are to be sliced, which it then says. Its own `log` is empty.
-async fn collect(
+pub(super) async fn collect(
     parcels: &[parcels::Parcel],
     log: &mut Log,
     commons: Commons,

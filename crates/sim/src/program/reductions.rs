@@ -6,7 +6,7 @@ use super::poster::{Hands, Poster, ROUNDING};
 use crate::Dice;
 use lockclock_memory::{Address, Operation, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
-use lockclock_protocol::posted::{Commons, Kind, Log, Meeting, Member, Names, Table, Teammate, Update};
+use lockclock_protocol::posted::{self, Commons, Kind, Log, Meeting, Member, Names, Table, Teammate, Update};
 use lockclock_protocol::{Limits, LockId};
 use std::ops::Range;
 use std::time::Duration;
@@ -27,6 +27,8 @@ pub struct Reductions {
     /// The workers from this number on are outsiders.
     members: u32,
     barrier: Barrier,
+    /// That at which large merges are applied.
+    rounds_barrier: Barrier,
     table: Table,
     lock: LockId,
     names: Address,
@@ -61,6 +63,11 @@ enum Move {
         count: u64,
         amount: u64,
     },
+    /// To the sums of one page after another, for so many parts. All members do that before the same meeting.
+    Merge {
+        parts: u64,
+        amount: u64,
+    },
     /// So many times to its own integer.
     Own(Operation, u64, u32),
     Float(u32),
@@ -83,6 +90,9 @@ struct Known {
     integer: u64,
     float: f64,
     has_taken_name: bool,
+    /// How many rounds of merges it has passed, and whether it must attend more.
+    passed: u64,
+    attends: bool,
 }
 
 impl Move {
@@ -131,17 +141,27 @@ impl Reductions {
         let limits = Limits { posted_bytes: dice.pick(&[limits.posted_bytes, 4 * PAGE_SIZE]), ..limits };
         let members = workers - u32::from(workers > 2 && dice.chance(25));
         let barrier = Barrier::At { address: arena.word(), count: members, instance: 1 };
+        let rounds_barrier = Barrier::At { address: arena.word(), count: members, instance: 1 };
         let (lock, name) = (LockId(arena.word()), LockId(arena.word()));
         let table = Table { start: arena.run(Table::bytes(members) as u64 / PAGE).start.page(), members };
         let (names, sums, words, floats) = (arena.page(), arena.run(PAGES).start, arena.page(), arena.page());
         let (data, rooms) = (arena.page(), Vec::from_iter((0..members).map(|_| arena.run(3))));
         let (ends, real, polls) =
             (dice.pick(&[0, 50, 100]), dice.pick(&[0, 0, 10, 40]), dice.pick(&[0, 0, 30]));
+        let merges = dice.pick(&[0, 0, 30]);
         let round = |dice: &mut Dice| {
             let (most, idle) = (dice.pick(&[0, 1, 3, 10]), dice.pick(&[0, 0, 70]));
+            let parts = dice.chance(merges).then(|| dice.roll(1..=4));
             let moves = |dice: &mut Dice| {
                 let count = if dice.chance(idle) { 0 } else { dice.roll(0..=most) };
-                Vec::from_iter((0..count).map(|_| Move::draw(real, dice)))
+                let mut moves = Vec::from_iter((0..count).map(|_| Move::draw(real, dice)));
+                if let Some(parts) = parts {
+                    moves.insert(
+                        dice.roll(0..=count) as usize,
+                        Move::Merge { parts, amount: dice.roll(1..=1000) },
+                    );
+                }
+                moves
             };
             let (is_end, is_checked) = (dice.chance(ends), dice.chance(40));
             let poller = dice.any(0..members).filter(|_| dice.chance(polls));
@@ -153,6 +173,7 @@ impl Reductions {
             limits,
             members,
             barrier,
+            rounds_barrier,
             table,
             lock,
             names,
@@ -243,6 +264,13 @@ impl Reductions {
                 None => {}
             }
 
+            for tries in 0.. {
+                assert!(tries < MOST_POLLS, "a member waits for rounds that the others have left");
+                if !known.attends || self.attend(me, false, &mut known, poster).await == posted::Round::Last {
+                    break;
+                }
+            }
+            known.attends = false;
             let kind = if round.is_end { Meeting::End { others_stay: true } } else { Meeting::Within };
             poster.hands.summons = Some((member.clone(), summons));
             member.reduce(&mut poster.log, kind, poster.commons, &mut poster.hands).await;
@@ -259,6 +287,22 @@ impl Reductions {
             }
         }
         self.make(Move::Load, me, &mut known, poster).await;
+    }
+
+    async fn attend(
+        &self,
+        me: u32,
+        has_more: bool,
+        known: &mut Known,
+        poster: &mut Poster<'_>,
+    ) -> posted::Round {
+        let member = Member::at_rounds(self.table, me, known.passed);
+        poster.hands.barrier = self.rounds_barrier;
+        let round = member.attend(&mut poster.log, has_more, poster.commons, &mut poster.hands).await;
+        poster.hands.barrier = self.barrier;
+        (known.passed, known.attends) = (known.passed + u64::from(round != posted::Round::Missed), true);
+        assert!(!has_more || round != posted::Round::Last, "the rounds end while a member has more");
+        round
     }
 
     async fn poll(&self, me: u32, flag: Address, data: u64, poster: &mut Poster<'_>) {
@@ -285,6 +329,21 @@ impl Reductions {
                     Vec::from_iter(first..first + count).chunk_by(|one, next| one / SUMS == next / SUMS)
                 {
                     poster.post_row(update(self.sum(row[0]), Operation::Add, amount), row.len()).await;
+                }
+            }
+            Move::Merge { parts, amount } => {
+                let mut waits = true;
+                for part in 0..parts {
+                    poster
+                        .post_row(
+                            update(self.sum(part % PAGES * SUMS), Operation::Add, amount),
+                            SUMS as usize,
+                        )
+                        .await;
+                    // One that misses a round for a signal's handler waits for the next.
+                    waits = waits
+                        && (self.attend(me, true, known, poster).await != posted::Round::Missed
+                            || poster.hands.dice.chance(50));
                 }
             }
             Move::Own(operation, operand, times) => {
@@ -356,6 +415,7 @@ impl Reductions {
         for index in 0..PAGES * SUMS {
             let amount = |it| match it {
                 Move::Add { first, count, amount } if (first..first + count).contains(&index) => amount,
+                Move::Merge { parts, amount } => amount * parts.saturating_sub(index / SUMS).div_ceil(PAGES),
                 _ => 0,
             };
             assert_eq!(poster.get(self.sum(index)).await, self.total(rounds, amount), "a sum is wrong");

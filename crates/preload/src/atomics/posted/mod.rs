@@ -8,7 +8,7 @@ mod pen;
 mod reading;
 pub mod sections;
 
-pub use notices::{begin_first_section, commons, note_poller};
+pub use notices::{begin_first_section, commons, is_taken, note_poller};
 pub use own_thread::{OwnThread, rounding, run};
 pub use pen::__lockclock_post_quickly;
 
@@ -45,6 +45,8 @@ struct State {
     log: Log,
     /// The updates of the additive section that is open, if one is. It cannot be settled halfway.
     section: Log,
+    /// That section, if it is a merge.
+    merge: Option<sections::Merge>,
     /// Whether the pen's updates are that one's.
     is_pen_sections: bool,
     delay: Delay,
@@ -55,7 +57,7 @@ impl Default for State {
     fn default() -> Self {
         let limits = runtime::welcome().job.limits;
         let (log, section) = (Log::new(limits), Log::new(Limits { posted_bytes: usize::MAX, ..limits }));
-        Self { log, section, is_pen_sections: false, delay: Delay::default(), short_lives: 0 }
+        Self { log, section, merge: None, is_pen_sections: false, delay: Delay::default(), short_lives: 0 }
     }
 }
 
@@ -233,9 +235,24 @@ pub fn before_barrier() {
 
 /// Whether the log, which [`take_log`] has given, must be applied without waiting for a barrier.
 pub fn is_due(log: &Log) -> bool {
-    has_waited_enough()
-        || notices::polled_words().iter().any(|&word| log.updates(word))
-        || log.names().any(notices::is_taken)
+    has_waited_enough() || is_wanted(log)
+}
+
+/// The same for one that waits for a round, and has done so since the thread had computed for that long.
+pub fn is_due_at_round(log: &Log, computed: Duration) -> bool {
+    let may_be_awaited = notices::has_poller() || !notices::polled_words().is_empty();
+    may_be_awaited && has_waited_enough()
+        || note_rest().has_outlasted(clock::now(), computed)
+        || is_wanted(log)
+}
+
+fn is_wanted(log: &Log) -> bool {
+    notices::polled_words().iter().any(|&word| log.updates(word)) || log.names().any(is_taken)
+}
+
+/// Frees the memory that the logs keep for later updates.
+pub fn shrink() {
+    with_state(|State { log, section, .. }| [log, section].into_iter().for_each(Log::shrink));
 }
 
 /// Tells the log's delay how much the thread has written, and gives it.
@@ -320,7 +337,7 @@ pub fn tick() {
         let (is_polled, names) = with_state(|State { log, .. }| {
             (polled.iter().any(|&word| log.updates(word)), Vec::from_iter(log.names()))
         });
-        if has_waited_enough() || is_polled || names.into_iter().any(notices::is_taken) {
+        if has_waited_enough() || is_polled || names.into_iter().any(is_taken) {
             settle_in_order();
         }
     }

@@ -68,7 +68,8 @@ pub fn begin_first_section(name: LockId) {
     }
 }
 
-pub(super) fn is_taken(name: LockId) -> bool {
+/// Whether a thread has taken this lock in earnest.
+pub fn is_taken(name: LockId) -> bool {
     run(commons().names.is_taken(name, &mut OwnThread))
 }
 

@@ -1,4 +1,4 @@
-//! Additive sections, which run without their locks. Their updates join the log together, at their ends.
+//! Additive sections, which run without their locks. Their updates join the log together, at their ends. Only a large merge is cut into parts.
 
 use super::{
     State, make_ready, may_post, note_log, notices, own_thread, pen, reading, rounding, settle,
@@ -7,7 +7,7 @@ use super::{
 use crate::atomics::word::Word;
 use crate::atomics::{self, off_shared_stack, runs};
 use crate::base::context::{Flag, IS_PROGRAMS};
-use crate::base::stop;
+use crate::base::{layout, stop};
 use crate::synchronisation;
 use lockclock::runtime::{self, withheld};
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -16,9 +16,28 @@ use lockclock_protocol::posted::{Log, Phase, Update};
 
 static IS_OPEN: Flag = Flag::new();
 
+/// How a merge is to be cut.
+#[derive(Clone, Copy)]
+pub struct Merge {
+    pub name: LockId,
+    /// Of each part.
+    pub pages: usize,
+    /// Has the thread's team apply the log in a round, or else settles it. False if the thread is to wait for no further rounds.
+    pub attend: Option<fn(LockId) -> bool>,
+}
+
 /// Begins one, unless its lock must be taken.
 pub fn begin(name: LockId) -> bool {
     begin_if(name, || true)
+}
+
+/// The same for the merge of a reduction.
+pub fn begin_merge(merge: Merge) -> bool {
+    let has_begun = begin(merge.name);
+    if has_begun {
+        with_state(|state| state.merge = Some(merge));
+    }
+    has_begun
 }
 
 /// The same for one that [loads shared memory](reading), in this phase of `main`'s outermost team. Gives room for the compiled code's use.
@@ -126,9 +145,41 @@ fn post_slowly(update: Update, is_aligned: bool) {
             ));
         }
     } else {
+        let page = update.address.page();
+        let is_full = move |state: &mut State| {
+            state
+                .merge
+                .filter(|it| state.section.page_count() >= it.pages && !state.section.takes_freely(page))
+        };
+        if let Some(merge) = with_state(is_full) {
+            let stack = lockclock_sys::stack::pointer();
+            off_shared_stack(move || cut(merge, stack));
+        }
         reading::note_target(word as u64..(word + bytes) as u64);
         let post = if is_aligned { Log::post } else { Log::post_unaligned };
         with_state(move |state| post(&mut state.section, &update));
+    }
+}
+
+/// Passes on what a merge has posted so far.
+fn cut(merge: Merge, stack: usize) {
+    let pages = with_state(|state| state.section.pages());
+    let has_views = pages.pages().any(|page| layout::VIEWS.contains(&(page.start().0 as usize)));
+    let Some(attend) = merge.attend.filter(|_| !has_views) else {
+        with_state(|_| pen::forget_pages());
+        join(merge.name, Log::add_section, stack);
+        return if with_state(|state| state.log.is_full()) {
+            settle()
+        };
+    };
+    synchronisation::before_joining_run();
+    // No page need be withheld, since the log is empty again before the program goes on.
+    runtime::privately(|| {
+        with_state(|State { log, section, .. }| log.add_section(merge.name, section));
+        note_log();
+    });
+    if !attend(merge.name) {
+        with_state(|state| state.merge = Some(Merge { attend: None, ..merge }));
     }
 }
 
@@ -146,8 +197,9 @@ pub fn end(name: LockId, is_merge: bool, stack: usize) {
 }
 
 fn close() {
-    with_state(|_| {
+    with_state(|state| {
         pen::forget_pages();
+        state.merge = None;
         IS_OPEN.set(false);
     });
 }
