@@ -1581,6 +1581,71 @@ fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {
     }
 }
 
+/// Starts `scratch_files` on machines that seem to have 32 MB, and waits until its log has been dropped.
+fn drop_log(sandbox: &Sandbox, options: &str) -> Running {
+    sandbox.compile("tests/programs/scratch_files.c", &[]);
+    let job = start_cramped(sandbox, options);
+    job.eventually("its files", || job.stderr().contains("awaits go").then_some(()));
+    assert!(job.stderr().contains("changes to files has no more room"), "{}", job.stderr());
+    job
+}
+
+fn start_cramped(sandbox: &Sandbox, options: &str) -> Running {
+    fs::write(sandbox.path("meminfo"), "MemTotal: 32768 kB\nMemAvailable: 99999999 kB\n").unwrap();
+    let run = format!("./lockclock run --nodes 3 --name {} {RESTART} {options}", sandbox.job_name());
+    sandbox.shell(&format!(
+        "exec unshare -cm --keep-caps sh -c 'mount --bind meminfo /proc/meminfo && exec {run} -- ./scratch_files'"
+    ))
+}
+
+fn finish_scratch_files(sandbox: &Sandbox, job: Running) {
+    ["add", "finish"].iter().for_each(|name| fs::write(sandbox.path(name), "").unwrap());
+    job.finish().success();
+    assert_eq!(
+        sandbox.shell("cat kept_* | wc -l; ls | grep -c scratch_0 || true").finish().success(),
+        "8\n0\n"
+    );
+}
+
+#[test]
+fn a_job_whose_log_has_been_dropped_stops_at_a_failure() {
+    let sandbox = Sandbox::new();
+    let job = drop_log(&sandbox, "");
+    kill_mains_machine(&await_status(&sandbox, "its status", |_| true));
+    let said = job.finish().failure();
+    assert!(said.contains("changed more files than the machines had memory"), "{said}");
+}
+
+#[test]
+fn and_goes_back_again_after_its_next_checkpoint() {
+    let sandbox = Sandbox::new();
+    let job = drop_log(&sandbox, "");
+    fs::write(sandbox.path("go"), "").unwrap();
+    let status = await_status(&sandbox, "a checkpoint", |it| it["checkpoints"].as_u64() >= Some(1));
+    fs::write(sandbox.path("add"), "").unwrap();
+    job.eventually("its additions", || job.stderr().contains("awaits finish").then_some(()));
+    kill_mains_machine(&status);
+    await_status(&sandbox, "a restart", |it| it["restarts"].as_u64() >= Some(1));
+    finish_scratch_files(&sandbox, job);
+}
+
+#[test]
+fn that_checkpoint_knows_the_files_that_the_dropped_log_had_and_those_that_followed() {
+    let sandbox = Sandbox::new();
+    let job = drop_log(&sandbox, "--data data");
+    fs::write(sandbox.path("go"), "").unwrap();
+    job.eventually("the timer to go", || job.stderr().contains("awaits add").then_some(()));
+    signal(job.pid(), Signal::TERM);
+    assert_eq!(job.finish().status.code(), Some(143));
+    for name in ["kept_0", "kept_3000"] {
+        fs::rename(sandbox.path(name), sandbox.path("aside")).unwrap();
+        let said = start_cramped(&sandbox, "--data data --resume").finish().failure();
+        assert!(said.contains(name), "{said}");
+        fs::rename(sandbox.path("aside"), sandbox.path(name)).unwrap();
+    }
+    finish_scratch_files(&sandbox, start_cramped(&sandbox, "--data data --resume"));
+}
+
 #[test]
 fn a_deadlock_is_named_however_often_checkpoints_are_due() {
     let sandbox = Sandbox::new();
@@ -1719,6 +1784,11 @@ fn a_team_goes_back_with_the_images_that_it_had_added_under_critical() {
 }
 
 #[test]
+fn a_team_goes_back_amid_the_rounds_of_a_large_reduction() {
+    goes_back_with_posted_updates(Sandbox::compile_marked, "posted_merges", "until_told");
+}
+
+#[test]
 fn so_does_one_that_clang_has_built() {
     if installed(&["clang"]) {
         goes_back_with_posted_updates(Sandbox::compile_by_clang, "posted_readers", "images_until_told");
@@ -1734,8 +1804,9 @@ fn goes_back_with_posted_updates(
     let sandbox = Sandbox::new();
     compile(&sandbox, &format!("tests/programs/openmp/{program}.c"), &["-fopenmp"]);
     let options = format!("--nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
-    let mut command = sandbox.lockclock(&format!("run {options} -- ./{program} {story}"));
-    let job = Running::start(command.env("OMP_NUM_THREADS", "4").env("OMP_STACKSIZE", "16M"));
+    let job = sandbox.shell(&format!(
+        "ulimit -s 32768; OMP_NUM_THREADS=4 OMP_STACKSIZE=32M exec ./lockclock run {options} -- ./{program} {story}"
+    ));
     job.eventually("the loop", || job.stderr().contains("it has begun").then_some(()));
     let before = await_status(&sandbox, "its status", |_| true)["restart"]["checkpoints"].as_u64().unwrap();
     kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| {

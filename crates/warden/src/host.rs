@@ -194,7 +194,7 @@ impl Machine {
         for (worker, _, prepared) in self.prepared()? {
             prepared.map_err(|what| Failure::Obstacle(format!("{} {what}", job.name_of(worker))))?;
         }
-        inquiries::obstacle(&self.term)?.map_or(Ok(()), |what| Err(Failure::Obstacle(what)))?;
+        self.check_past()?;
         let lingerer =
             |run: &Run| run.nodes.workers.values().copied().find(|it| !run.workers.all.contains_key(it));
         self.term.wait_for(EXIT_PATIENCE, |state| lingerer(&state.run).is_none().then_some(()))?;
@@ -219,7 +219,8 @@ impl Machine {
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         let recorder = term.with(|state| state.run.workers.recorder.clone())?;
         let mut recorder = recorder.lock().expect("a panic aborts");
-        let lacks_names_since = recorder.lacks_names_since();
+        let (lacks_names_since, unlogged) = (recorder.lacks_names_since(), recorder.release_names());
+        complete(term.log(recorder.interval, unlogged))?;
         if let Some(next) = next {
             let records = [recorder.settle(), recorder.strike_off_locks()].concat();
             complete(term.log(recorder.interval, records))?;
@@ -704,7 +705,9 @@ impl Host for Machine {
         let (interval, setting, disks) =
             (term.incarnation.attempt(0), &term.warden.setting, term.warden.me.disks);
         let reruns_children = setting.checkpoints.is_some_and(|it| it.reruns_children);
-        let mut recorder = Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children);
+        let unstashed = restart::Allowance { size: self.size() }.unstashed(term.incarnation.members.len());
+        let mut recorder =
+            Recorder::new(interval, disks, &setting.ends.outputs(), reruns_children, unstashed);
         recorder.stashes.data =
             setting.data.as_ref().map(|it| it.path.canonicalize().unwrap_or_else(|_| it.path.clone()));
         recorder.stashes.is_data_private =
@@ -787,6 +790,16 @@ impl Host for Machine {
             true => Err(Failure::Obstacle("the program has a child".into())),
             false => Ok(()),
         }
+    }
+
+    fn check_past(&self) -> Result<(), Failure> {
+        inquiries::obstacle(&self.term)?.map_or(Ok(()), |what| Err(Failure::Obstacle(what)))
+    }
+
+    fn keep_names(&mut self, names: restart::Names) -> Result<(), Over> {
+        let recorder = self.term.with(|state| state.run.workers.recorder.clone())?;
+        recorder.lock().expect("a panic aborts").take_over(names);
+        Ok(())
     }
 
     fn go(&mut self) -> Result<(), Over> {

@@ -189,7 +189,7 @@ pub trait Driver {
         unreachable!("this driver's output is no file")
     }
 
-    /// Returns once every member has logged that the program has done this, which cannot be undone. It is asked as `rewrite` is.
+    /// Returns once every member has logged that the program has done this, which cannot be undone. It is asked as `rewrite` is, or with `--data`.
     fn bar(&self, _what: &str) -> Result<(), Over> {
         unreachable!("this driver's output is no file")
     }
@@ -353,6 +353,14 @@ pub trait Host {
     fn check_childless(&self) -> Result<(), Failure> {
         Ok(())
     }
+
+    /// Obeys [`Order::SpareLog`](super::Order::SpareLog).
+    fn check_past(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    /// The undo log has been dropped. Until the next interval only names are recorded, and those are logged only as it begins, with these.
+    fn keep_names(&mut self, names: super::Names) -> Result<(), Over>;
 
     /// Asks the workers to stand still, and those at barriers to look again. Soon gives those that do stand.
     async fn pause(&mut self) -> Result<Census, Failure>;

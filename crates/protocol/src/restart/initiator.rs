@@ -13,6 +13,7 @@ mod best_effort;
 mod draft;
 mod exposure;
 mod haste;
+mod holdings;
 mod opening;
 mod output;
 mod regroup;
@@ -56,8 +57,6 @@ const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
 const SIGNALLING_TIME: Duration = Duration::from_secs(2);
-/// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
-const MAX_HELD_OUTPUT: usize = 64 << 20;
 /// A long line is let out in pieces of this size. Slurm passes it on in pieces of a size that divides this, so it keeps no rest.
 const LINE_PIECE: usize = 64 << 10;
 
@@ -82,6 +81,7 @@ struct Initiator<'a, D> {
     attempts: u32,
     early: exposure::Early,
     setbacks: best_effort::Setbacks,
+    holdings: holdings::Holdings,
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
@@ -106,6 +106,7 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         attempts: 0,
         early,
         setbacks,
+        holdings: Default::default(),
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
@@ -127,6 +128,12 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
 /// How many of the last bytes of output are neither in a whole line nor in a whole piece of one.
 fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
+}
+
+/// Adds output to what is left of the earlier, which is mostly little. No second copy of the new is made.
+fn append(earlier: &mut Vec<u8>, mut new: Vec<u8>) {
+    new.splice(..0, earlier.drain(..));
+    *earlier = new;
 }
 
 /// The longest that the job may run after an attempt which took so long in all, and paused it for so long.
@@ -216,6 +223,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.compare_builds(&reports).map_err(stop)?;
         }
         self.compare_machines(&reports).await?;
+        self.set_allowance(&reports);
         let has_parted = reports.iter().any(|it| it.has_parted);
         let has_begun = reports.iter().any(|it| it.has_begun);
         if incarnation.is_afresh() && !has_begun {
@@ -279,6 +287,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.announce(&cause)?;
         }
         self.follow_output()?;
+        self.renew_holdings()?;
         term.change(|state| state.outlet.is_open = true)?;
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
@@ -382,11 +391,13 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, rules) = (self.term, self.term.rules());
         let (mut interval, begun) = (rules.every.unwrap_or(MIN_INTERVAL), term.now());
         loop {
-            let (start, timeout) = (term.now(), rules.job.failure_timeout);
+            let (start, timeout, holdings) = (term.now(), rules.job.failure_timeout, self.holdings);
             let is_wanted = |state: &mut State| {
+                let has_batch = state.run.output.len() > holdings.allowance.output_batch(0);
                 let is_full = state.run.has_many_readings
                     || state.run.is_output_full()
-                    || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
+                    || holdings.is_log_due(state)
+                    || has_batch && term.now() - start > MIN_INTERVAL;
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
             let is_due = |state: &mut State| {
@@ -433,6 +444,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.early.charge(term.now(), cost, is_whole, longest);
             if !is_whole {
                 self.bound_output().await?;
+                self.bound_log().await?;
             }
             let run = cost * if had_none && is_whole { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = match rules.every {
@@ -550,7 +562,11 @@ impl<D: Driver> Initiator<'_, D> {
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let (mut kept, footprint, count) = (self.manifest.output.to_vec(), self.manifest.footprint, output);
-        self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
+        let taken = self.term.change(|state| {
+            let later = state.run.output.split_off(output);
+            std::mem::replace(&mut state.run.output, later)
+        })?;
+        append(&mut kept, taken);
         let waits = self.term.rules().needs_whole_lines && manifest.ending.is_none();
         let (unfinished, output) = (if waits { unfinished(&kept) } else { 0 }, Arc::new(kept.into()));
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
@@ -567,7 +583,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.manifest.footprint = self.term.change(extend)?.map_err(|why| self.term.stop(why))?;
         self.manifest.note_output();
         self.manifest.filtered_at = self.term.change(|state| state.agreement.filtered_at())?;
-        let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
+        self.propose().await?;
         planted::bug!(OutputLetOutEarly => self.let_out(false).await?);
         let has_stashes =
             self.term.change(|state| state.heritage.iter().any(|it| !it.undo.stashes().is_empty()))?;

@@ -6,6 +6,7 @@
 //! A draft's pages are read while the workers run, and may be torn. But every page that can have changed since the cut before the
 //! draft is reported as written at the cut after it, just as between two checkpoints, and is then read again.
 
+mod holdings;
 mod room;
 
 use super::cut::pages_of;
@@ -112,11 +113,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Account => self.host.account(&mut report),
             Order::Review => self.host.review(&self.heritage(Heritage::clone).await?),
-            Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
+            Order::Hold(length, bytes) => Ok(self.hold_output(length, &bytes)?),
+            Order::Propose(manifest) => Ok(self.take_proposal(*manifest)?),
             Order::Commit => self.commit(),
             Order::Tidy => Ok(self.host.remove_void_stashes()?),
             Order::Bar(interval, what) => Ok(self.term.change(|state| state.bar(interval, what))?),
             Order::DropShares => self.drop_shares(),
+            Order::SpareLog => self.host.check_past(),
+            Order::DropLog => Ok(self.drop_log()?),
             Order::Shed(members) => Ok(self.shed(&members, &mut report)?),
             Order::AllowSpills(is_so) => Ok(self.allow_spills(is_so)?),
             Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),

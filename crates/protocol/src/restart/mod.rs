@@ -16,6 +16,7 @@
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
 
 mod agreement;
+mod allowance;
 mod audience;
 mod beat;
 mod budget;
@@ -24,6 +25,7 @@ mod chores;
 mod custody;
 mod cut;
 mod driver;
+mod dropping;
 mod earlier;
 mod election;
 mod initiator;
@@ -59,6 +61,7 @@ mod undo;
 mod witness;
 
 pub use agreement::Agreement;
+pub use allowance::Allowance;
 pub use beat::Beat;
 pub use budget::{Claim, Ledger};
 pub use bursts::{Burst, BurstEnd, Stamp, TallyFile};
@@ -71,6 +74,7 @@ pub use driver::{
     Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
     Wishes,
 };
+pub use dropping::Names;
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
 pub use interruption::Cancellation;

@@ -143,6 +143,8 @@ pub enum Order {
     Account,
     /// The job that is resumed had ended with 0. Say if any of that has changed.
     Review,
+    /// Keep this piece of the next manifest's output, which has so many bytes in all.
+    Hold(usize, Arc<ByteBuf>),
     /// Keep this manifest beside the last, in case another member takes the commit and is then lost.
     Propose(Box<Manifest>),
     /// That checkpoint is whole.
@@ -153,6 +155,10 @@ pub enum Order {
     Bar(CheckpointId, String),
     /// All have, so free the last checkpoint's memory, and set none aside until the next is whole.
     DropShares,
+    /// Fail if your workers still need the undo log, to be shown what they had found before going back.
+    SpareLog,
+    /// None has failed, and all have logged that the job cannot go back. So drop that log.
+    DropLog,
     /// These members are to give up every copy of a share that another keeps.
     Shed(Vec<Peer>),
     /// Tell your nodes whether they may spill in order to leave room for checkpoints.

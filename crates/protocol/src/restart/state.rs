@@ -70,8 +70,10 @@ pub struct Run {
     pub is_output_wanted: bool,
     /// It has asked for that since it last let the workers go, so no bound on what is held may be in its way.
     is_flushing: bool,
-    /// The job has begun again, and can show nothing until a commit has compared its output with what it showed before.
-    pub(super) must_hold_all: bool,
+    /// At the initiator: the bytes of output beyond which the program waits for a checkpoint.
+    pub(super) most_output: Option<usize>,
+    /// About how many bytes have been added to the undo log since the last commit, or since it was dropped.
+    pub(super) logged: u64,
     /// The name of the file that takes the job's output, if one is known to.
     pub output_file: Option<std::ffi::OsString>,
     /// At the initiator: the [`Note::Gather`]s that it has yet to answer.
@@ -115,6 +117,8 @@ pub struct Run {
     cause: Option<String>,
     /// The checkpoint that is about to be committed.
     pub(super) proposal: Option<Manifest>,
+    /// Its output, as far as that has come ahead of it.
+    pub(super) proposed_output: Option<Arc<serde_bytes::ByteBuf>>,
     pub(super) orders: VecDeque<Order>,
     /// The answers to the last order from this member down, by place. At the initiator: the output that it holds back.
     pub(super) reports: BTreeMap<usize, Report>,
@@ -153,8 +157,7 @@ impl Run {
 
     /// Whether so much output is held that the program waits for a checkpoint. Every member is sent that.
     pub(super) fn is_output_full(&self) -> bool {
-        const MOST_HELD: usize = 256 << 20;
-        self.output.len() > MOST_HELD && !self.must_hold_all
+        self.most_output.is_some_and(|most| self.output.len() > most)
     }
 
     /// At the initiator: whether the job is to stop, or a machine to leave.
@@ -444,7 +447,7 @@ impl State {
                 self.run.is_known_to_all |= !matches!(order, Order::Inspect);
                 match order {
                     Order::Pause | Order::Finish => self.run.is_output_wanted = true,
-                    Order::Commit => (self.run.is_output_wanted, self.run.must_hold_all) = (false, false),
+                    Order::Commit => (self.run.is_output_wanted, self.run.logged) = (false, 0),
                     _ => {}
                 }
                 match order {
@@ -476,6 +479,7 @@ impl State {
                     self.run.outbox.push_back(Delivery::Away(self.run.tree.children().to_vec(), letter));
                 }
                 for record in &records {
+                    self.run.logged += record.bytes();
                     self.run.has_many_readings |= matches!(record, Record::ManyReadings);
                     if matches!(record, Record::Irreversible(_) | Record::Exposed) {
                         self.run.exposed_in = self.run.exposed_in.max(Some(interval));

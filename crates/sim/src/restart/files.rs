@@ -16,6 +16,8 @@ pub struct Recorder {
     /// The last attempt at a checkpoint, and the files that have been logged since.
     interval: Cell<Option<CheckpointId>>,
     logged: RefCell<BTreeSet<Place>>,
+    /// The log has been dropped since then.
+    has_given_up: Cell<bool>,
 }
 
 /// They sort as the workers do.
@@ -34,6 +36,11 @@ impl Recorder {
     pub fn begin(&self, interval: CheckpointId) {
         self.interval.set(Some(interval));
         self.logged.take();
+        self.has_given_up.set(false);
+    }
+
+    pub fn give_up(&self) {
+        self.has_given_up.set(true);
     }
 
     /// Makes the workers' appends, each once it is logged and while the warden has its lease.
@@ -48,7 +55,7 @@ impl Recorder {
             };
             let (node, line) = term.wait(Duration::MAX, next).await?.ok_or(Over)?;
             let place = place_of(line[0]);
-            if self.logged.borrow_mut().insert(place.clone()) {
+            if !self.has_given_up.get() && self.logged.borrow_mut().insert(place.clone()) {
                 let length = term.fleet().files.get(&place).map_or(0, Vec::len) as u64;
                 let record = Record::Name(place.clone(), Was::File(length, Default::default()));
                 term.log(self.interval.get().unwrap_or(start), vec![record]).await?;

@@ -9,7 +9,7 @@ use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
 use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage};
 use lockclock_protocol::restart::{HAS_ENDED, Host, LocalCheckpoint, Note, Over, Peer, Report, Share, Which};
-use lockclock_protocol::restart::{ShareId, Shares};
+use lockclock_protocol::restart::{Names, ShareId, Shares};
 use lockclock_protocol::{Machine, WorkerId};
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -102,7 +102,7 @@ impl Host for Machinery {
     fn size(&self) -> u64 {
         let is_small = self.term.me().machine == super::changes::SMALL
             && self.term.fleet().plan.twist == Some(super::Twist::Undersized);
-        if is_small { 1 << 30 } else { 4 << 30 }
+        if is_small { 1 << 30 } else { self.term.plan.size }
     }
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.
@@ -162,6 +162,11 @@ impl Host for Machinery {
 
     async fn revive(&mut self) -> Result<(), Failure> {
         self.until(|world, machine| world.revive(machine, &self.unborn).then_some(())).await
+    }
+
+    fn keep_names(&mut self, _: Names) -> Result<(), Over> {
+        self.recorder.give_up();
+        Ok(())
     }
 
     fn go(&mut self) -> Result<(), Over> {

@@ -58,6 +58,11 @@ pub enum Twist {
         /// Whether the job has named `restart`.
         is_named: bool,
     },
+    /// Among the usual faults, many checkpoints are put off, and the machines have room for only a few records and lines of output.
+    Cramped {
+        /// Whether the job has named `restart`.
+        is_named: bool,
+    },
     /// SIGTERM comes during a checkpoint whose pieces never arrive.
     Stuck,
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
@@ -129,6 +134,8 @@ struct Plan {
     slow_links: u32,
     /// Steps of a checkpoint that meet an obstacle, in a hundred.
     obstacles: u32,
+    /// Of each machine, as its warden finds it.
+    size: u64,
     hosts: Vec<String>,
     twist: Option<Twist>,
 }
@@ -179,6 +186,7 @@ impl Plan {
             has_head: dice.chance(50),
             slow_links: dice.pick(&[0, 25, 100]),
             obstacles: dice.pick(&[0, 0, 5]),
+            size: 4 << 30,
             twist: None,
             setup,
             program,
@@ -272,6 +280,9 @@ pub fn run_under(
             Plan { has_data, every, has_head: true, ..plan }
         }
         Some(Twist::Unnamed) => Plan { has_data: false, obstacles: 10, ..plan },
+        Some(Twist::Cramped { .. }) => {
+            Plan { has_data: false, obstacles: dice.pick(&[0, 5, 20]), size: dice.pick(&[256, 2048]), ..plan }
+        }
         Some(Twist::Pressed { is_named }) => Plan { has_data: plan.has_data && is_named, ..plan },
         Some(Twist::Stuck) => Plan { has_data: true, obstacles: 0, every: Duration::from_secs(1), ..plan },
         _ => plan,

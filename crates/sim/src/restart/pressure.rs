@@ -4,7 +4,7 @@ use super::Twist;
 use super::faults::{Blow, Harm};
 use super::fleet::{Event, Fleet};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{CheckpointId, Note, Order, Peer};
+use lockclock_protocol::restart::{CheckpointId, Note, Order, Peer, Record};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub struct Pressure {
     /// The attempts during which a machine was crowded before it had read its part.
     doomed: BTreeSet<CheckpointId>,
     signalled_at: Option<Duration>,
+    /// The members whose logs have yet to be dropped.
+    overfull: BTreeSet<Peer>,
 }
 
 impl Fleet {
@@ -44,6 +46,26 @@ impl Fleet {
         match note {
             Note::Piece(piece) => _ = self.crowd(me, if piece.is_parcel() { 20 } else { 1 }),
             Note::Order(Order::Pause | Order::Propose(_)) => _ = self.crowd(me, 3),
+            _ => {}
+        }
+        if let Note::Order(order) = note {
+            self.check_log(order, me);
+        }
+    }
+
+    /// A cramped machine has no room for the records of an attempt that has failed, so those must go before the next.
+    fn check_log(&mut self, order: &Order, me: Peer) {
+        let Some(heritage) = self.warden(me).and_then(|it| it.state.heritage.as_ref()) else { return };
+        let is_name = |it: &&Record| matches!(it, Record::Name(..));
+        let has_excess = heritage.undo.outstanding().filter(is_name).count()
+            > heritage.undo.records_after(heritage.manifest.id).filter(is_name).count();
+        let overfull = &mut self.pressure.overfull;
+        match order {
+            Order::Abandon if has_excess && matches!(self.plan.twist, Some(Twist::Cramped { .. })) => {
+                overfull.insert(me);
+            }
+            Order::DropLog | Order::Inspect => _ = overfull.remove(&me),
+            Order::Pause => assert!(!overfull.contains(&me), "the undo log outgrows its machine"),
             _ => {}
         }
     }

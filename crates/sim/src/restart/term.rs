@@ -106,7 +106,9 @@ impl Driver for Term {
             has_data,
             is_best_effort: matches!(
                 self.plan.twist,
-                Some(Twist::Unnamed | Twist::Pressed { is_named: false })
+                Some(
+                    Twist::Unnamed | Twist::Pressed { is_named: false } | Twist::Cramped { is_named: false }
+                )
             ),
             builds: None,
             kernel: self.me.machine.into(),

@@ -461,6 +461,10 @@ impl Driver for Term {
 struct Idle(Rc<Common>);
 
 impl Host for Idle {
+    fn keep_names(&mut self, _: lockclock_protocol::restart::Names) -> Result<(), Over> {
+        Ok(())
+    }
+
     fn salvage(&self, _: restart::ShareId, _: &mut restart::Shares) {}
 
     fn size(&self) -> u64 {

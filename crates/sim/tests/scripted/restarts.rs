@@ -196,6 +196,18 @@ pub fn a_checkpoint_does_not_split_two_meetings_that_are_passed_at_once() {
 }
 
 #[test]
+pub fn a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back() {
+    for is_named in [true, false] {
+        let all = Vec::from_iter(
+            (0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Cramped { is_named }), writers)),
+        );
+        assert!(
+            all.iter().any(|it| it.finished > 0 && it.restarts > 0) && all.iter().any(|it| it.stopped > 0)
+        );
+    }
+}
+
+#[test]
 pub fn a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back() {
     let all = Vec::from_iter((0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Unnamed), writers)));
     assert!(all.iter().any(|it| it.finished > 0 && it.restarts > 0) && all.iter().any(|it| it.stopped > 0));

@@ -7,8 +7,10 @@
 //! Why it is safe. Output is shown early, and shares are dropped, only once every member has logged something irreversible. So no
 //! later incarnation begins from the last checkpoint. That record is forgotten only by the commit of a later cut.
 
-use super::{Initiator, MAX_HELD_OUTPUT};
-use crate::restart::{Driver, HAS_ENDED, IS_TOO_LARGE, Order, Over, RAN_A_CHILD, Remark, State, UndoLog};
+use super::Initiator;
+use crate::restart::{
+    Allowance, Driver, HAS_ENDED, IS_TOO_LARGE, Order, Over, RAN_A_CHILD, Remark, State, UndoLog,
+};
 
 /// So many attempts at a checkpoint must have failed in a row. Much that is in the way of one is soon gone.
 const FAILURES_TO_GIVE_UP: u32 = 2;
@@ -29,18 +31,18 @@ pub(super) struct Setbacks {
 
 impl Setbacks {
     /// Whether [`Initiator::give_memory_up`] or [`Initiator::give_way`] has something to do.
-    pub fn must_give_way(self, state: &State) -> bool {
-        state.run.awaits_input || self.must_drop_shares(state) || self.must_show(state)
+    pub fn must_give_way(self, state: &State, allowance: Allowance) -> bool {
+        state.run.awaits_input || self.must_drop_shares(state) || self.must_show(state, allowance)
     }
 
     fn must_drop_shares(self, state: &State) -> bool {
         !self.has_dropped_shares && (!state.run.crowded.is_empty() || self.shortages >= FAILURES_TO_GIVE_UP)
     }
 
-    fn must_show(self, state: &State) -> bool {
+    fn must_show(self, state: &State, allowance: Allowance) -> bool {
         let held = state.run.output.len();
         held > 0
-            && (state.is_barred() || self.failures >= FAILURES_TO_GIVE_UP || held > MAX_HELD_OUTPUT)
+            && (state.is_barred() || self.failures >= FAILURES_TO_GIVE_UP || held > allowance.output_batch(0))
             && !state.owes_output()
     }
 }
@@ -49,9 +51,13 @@ impl<D: Driver> Initiator<'_, D> {
     /// To be told of each attempt at a checkpoint, and of what was in its way.
     pub(super) fn note_attempt(&mut self, obstacle: Option<&str>) -> Result<(), Over> {
         match obstacle {
-            None => self.setbacks = Setbacks::default(),
+            None => {
+                self.setbacks = Setbacks::default();
+                self.renew_holdings()?;
+            }
             Some(HAS_ENDED) => {}
             Some(what) => {
+                self.note_log_at_failure()?;
                 self.setbacks.failures += 1;
                 self.setbacks.shortages =
                     if what.ends_with(IS_TOO_LARGE) { self.setbacks.shortages + 1 } else { 0 };
@@ -72,6 +78,7 @@ impl<D: Driver> Initiator<'_, D> {
             let _ = self.ask(Order::DropShares).await?;
             self.setbacks.has_dropped_shares = true;
             self.warn(IS_TOO_LARGE.into());
+            self.yield_holdings().await?;
         }
         Ok(())
     }
@@ -87,7 +94,7 @@ impl<D: Driver> Initiator<'_, D> {
                 self.bar(HAS_ASKED).await?;
             }
         }
-        if term.change(|state| setbacks.must_show(state))? {
+        if term.change(|state| setbacks.must_show(state, self.holdings.allowance))? {
             planted::bug!(OutputFlowsUnbarred => return self.let_flow().await);
             self.bar(HAS_PRINTED).await?;
             self.let_flow().await?;
@@ -95,7 +102,11 @@ impl<D: Driver> Initiator<'_, D> {
         Ok(())
     }
 
-    async fn bar(&self, what: &str) -> Result<(), Over> {
+    pub(super) async fn bar(&self, what: &str) -> Result<(), Over> {
+        // An order would not reach the disks.
+        if self.term.rules().has_data {
+            return self.term.bar(what);
+        }
         // A record that only this member has yet would not outlive it.
         if self.term.change(|state| state.run.barred_by_order < Some(self.manifest.id))? {
             let interval = self.term.incarnation().attempt(self.attempts);

@@ -4,10 +4,11 @@
 //! Why it is safe. Before output is shown that no checkpoint has, every member has logged that as irreversible. So no later
 //! incarnation begins from the last checkpoint. That record is forgotten only by the commit of a later cut, which has that output.
 
-use super::{Initiator, unfinished};
+use super::{Initiator, append, unfinished};
 use crate::restart::{
     Driver, Entry, Gathering, Note, Order, OutputFile, Over, Remark, Rewrite, Showing, State, unshown,
 };
+use serde_bytes::ByteBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,8 +134,12 @@ impl<D: Driver> Initiator<'_, D> {
         loop {
             let left = patience.saturating_sub(term.now() - start);
             let setbacks = Some(self.setbacks).filter(|_| term.rules().is_best_effort);
-            let must_give_way =
-                |state: &State| setbacks.map_or(!state.run.crowded.is_empty(), |it| it.must_give_way(state));
+            let (holdings, attempts) = (self.holdings, self.attempts);
+            let must_give_way = |state: &State| {
+                setbacks
+                    .map_or(!state.run.crowded.is_empty(), |it| it.must_give_way(state, holdings.allowance))
+                    || holdings.must_drop_log(state, attempts)
+            };
             let awaits_reader = self.awaits_reader;
             let has_reader = |state: &mut State| awaits_reader && !state.outlet.is_unattended();
             let look = |state: &mut State| match is_due(state) {
@@ -149,6 +154,7 @@ impl<D: Driver> Initiator<'_, D> {
                     }
                     self.gather().await?;
                     self.make_room().await?;
+                    self.bound_log().await?;
                     if setbacks.is_some() {
                         self.give_way().await?;
                     }
@@ -180,24 +186,8 @@ impl<D: Driver> Initiator<'_, D> {
         asked.into_iter().try_for_each(|(peer, _)| term.send(peer, Note::Gathered(held)))
     }
 
-    /// An attempt has failed. If the program is waiting for one to take its output, that is shown, and the job cannot go back.
-    pub(super) async fn bound_output(&mut self) -> Result<(), Over> {
-        const IS_FULL: &str = "one has just been put off, and 256 MB of output cannot wait for another";
-        let term = self.term;
-        if !term.change(|state| state.run.is_output_full() && !state.run.is_adjourning())? {
-            return Ok(());
-        }
-        if self.manifest.footprint.owes_output() {
-            return term.change(|state| state.run.must_hold_all = true);
-        }
-        if !term.rules().is_best_effort && self.warnings.insert(IS_FULL.into()) {
-            term.say(Remark::Unprotected(IS_FULL));
-        }
-        self.show_early(super::best_effort::HAS_PRINTED).await
-    }
-
     /// Shows all that is held, for this reason.
-    async fn show_early(&mut self, what: &str) -> Result<(), Over> {
+    pub(super) async fn show_early(&mut self, what: &str) -> Result<(), Over> {
         let (term, manifest) = (self.term, &mut self.manifest);
         let (output, rewrites, is_barred) = term.change(|state| {
             let (run, is_barred) =
@@ -220,7 +210,7 @@ impl<D: Driver> Initiator<'_, D> {
     /// Shows output that no checkpoint has. Every member must know that the job cannot go back.
     pub(super) async fn show_unsaved(&mut self, output: Vec<u8>, may_wait: bool) -> Result<(), Over> {
         let (term, manifest) = (self.term, &mut self.manifest);
-        Arc::make_mut(&mut manifest.output).extend(output);
+        append(Arc::<ByteBuf>::make_mut(&mut manifest.output), output);
         manifest.unfinished = if term.rules().needs_whole_lines { unfinished(&manifest.output) } else { 0 };
         manifest.note_output();
         self.show_or_keep(may_wait).await

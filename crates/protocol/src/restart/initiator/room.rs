@@ -43,6 +43,7 @@ impl<D: Driver> Initiator<'_, D> {
         if !crowded.is_empty() {
             self.allow_spills(false).await?;
             self.shed(crowded.into_iter().collect()).await?;
+            self.yield_holdings().await?;
         }
         Ok(())
     }

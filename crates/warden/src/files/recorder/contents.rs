@@ -16,9 +16,7 @@ use std::sync::Arc;
 
 /// Files are recorded in pieces of this size.
 pub const PIECE_BYTES: u64 = 64 << 10;
-/// Between two checkpoints, one machine puts so many old bytes in the log itself, and the rest in a [stash](super::super::stash).
-const UNSTASHED_BYTES: u64 = 128 << 20;
-/// Where it cannot, the log takes up to so many. Beyond that, the job cannot go back until the next checkpoint.
+/// Where one machine cannot [stash](super::super::stash) old bytes, the log takes up to so many between two checkpoints. Beyond that, the job cannot go back until the next checkpoint.
 const MAX_BYTES: u64 = 1 << 30;
 /// A file that is renamed is copied only while no more than this has been.
 pub(super) const MAX_BYTES_FOR_MOVES: u64 = MAX_BYTES / 4 * 3;
@@ -166,7 +164,7 @@ impl Recorder {
             }
             return;
         }
-        let stashed = (self.unstashed_bytes > UNSTASHED_BYTES)
+        let stashed = (self.unstashed_bytes > self.most_unstashed)
             .then(|| self.stashes.keep(place.path(), &bytes, earlier));
         let old = stashed.and_then(Result::ok).unwrap_or_else(|| {
             self.unstashed_bytes += length;
@@ -227,25 +225,21 @@ impl Recorder {
         if self.outputs.iter().any(|output| output == path) {
             self.give_up(format!("changed {}, which takes the job's own output,", path.display()));
         }
-        let (place, mut length) = (self.place_of(path), 0);
-        if let Was::File(its, traits) = &was {
-            length = *its;
-            self.inodes.insert(traits.inode);
+        let place = self.place_of(path);
+        if self.next_sweep.is_none() {
+            self.inodes.extend(if let Was::File(_, traits) = &was { Some(traits.inode) } else { None });
+            self.records.push(Record::Name(place.clone(), was.clone()));
         }
-        let (pieces, may_grow) = Default::default();
-        self.known.insert(
-            path.into(),
-            Known {
-                place: place.clone(),
-                length,
-                pieces,
-                may_grow,
-                mount: None,
-                is_local: names::is_local(path),
-                keeps_writes: names::keeps_writes(path),
-            },
-        );
-        self.records.push(Record::Name(place, was));
+        self.know(place, was);
+    }
+
+    pub(super) fn know(&mut self, place: Place, was: Was) {
+        let (path, length) =
+            (place.path().to_owned(), if let Was::File(length, _) = was { length } else { 0 });
+        let (is_local, keeps_writes) = (names::is_local(&path), names::keeps_writes(&path));
+        let (pieces, may_grow, mount) = Default::default();
+        self.known
+            .insert(path, Known { place, was, length, pieces, may_grow, mount, is_local, keeps_writes });
     }
 
     fn save_pieces(&mut self, path: &Path, bytes: Range<u64>) -> io::Result<()> {

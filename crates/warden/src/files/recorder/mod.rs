@@ -8,6 +8,7 @@ mod readings;
 mod takings;
 #[cfg(test)]
 mod tests;
+mod unlogged;
 mod writes;
 
 use contents::PIECE_BYTES;
@@ -21,7 +22,7 @@ use super::uncopied::Roll;
 use super::{caches, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{
-    Attempt, Birth, CheckpointId, Place, RAN_A_CHILD, Reading, Record, Version,
+    Attempt, Birth, CheckpointId, Place, RAN_A_CHILD, Reading, Record, Version, Was,
 };
 use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name};
@@ -101,6 +102,8 @@ pub struct Recorder {
     /// The old bytes that it has recorded, and those of them that take memory.
     bytes: u64,
     unstashed_bytes: u64,
+    /// Beyond so many of those, the rest go to a [stash](super::stash).
+    most_unstashed: u64,
     pub stashes: Stashes,
     has_spawned: bool,
     children: children::Work,
@@ -110,6 +113,8 @@ pub struct Recorder {
     lacks_names_since: Option<SystemTime>,
     /// The interval cannot be undone. Names are still recorded, since the next checkpoint must sync them.
     has_given_up: bool,
+    /// Once the log has been dropped: how many names it may know before it looks for those that it can [forget](unlogged).
+    next_sweep: Option<usize>,
     records: Vec<Record>,
 }
 
@@ -119,6 +124,7 @@ type SavedPieces = BTreeMap<(u64, u64), BTreeSet<(u64, Birth)>>;
 /// A name that has been recorded.
 struct Known {
     place: Place,
+    was: Was,
     /// Of its file then, and the pieces of that which have been recorded too.
     length: u64,
     pieces: rangemap::RangeSet<u64>,
@@ -141,8 +147,14 @@ impl Recorder {
     /// How long after a change [`Self::settle`] is due, if no other has come.
     pub const SETTLING_TIME: Duration = bursts::FLOOD_GAP.saturating_mul(2);
 
-    pub fn new(interval: CheckpointId, disks: u64, outputs: &[PathBuf], reruns_children: bool) -> Self {
-        Self { interval, disks, outputs: outputs.into(), reruns_children, ..Self::default() }
+    pub fn new(
+        interval: CheckpointId,
+        disks: u64,
+        outputs: &[PathBuf],
+        reruns_children: bool,
+        most_unstashed: u64,
+    ) -> Self {
+        Self { interval, disks, outputs: outputs.into(), reruns_children, most_unstashed, ..Self::default() }
     }
 
     /// Begins the next interval. It must have been settled. The `last` whole checkpoint has that id.
@@ -163,7 +175,7 @@ impl Recorder {
             to_be_remade,
             drafts,
             staged,
-            ..Self::new(interval, self.disks, &self.outputs, self.reruns_children)
+            ..Self::new(interval, self.disks, &self.outputs, self.reruns_children, self.most_unstashed)
         };
         (self.stashes.data, self.stashes.is_data_private) = data;
     }
@@ -189,6 +201,7 @@ impl Recorder {
         {
             self.give_up(obstacle.into());
         }
+        self.sweep_if_due();
         self.note_workplace(pid);
         match &change {
             Change::Creation(name)

@@ -32,6 +32,10 @@ pub struct Writes {
 }
 
 impl Writes {
+    pub(super) fn forget_ends(&mut self) {
+        self.ends.clear();
+    }
+
     fn is_contended(&mut self, birth: Birth, kind: Kind, bytes: &Range<u64>) -> bool {
         match (self.ends.get(&birth).copied(), kind) {
             (Some(None), _) => true,
