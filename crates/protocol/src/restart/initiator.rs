@@ -13,8 +13,10 @@ mod best_effort;
 mod draft;
 mod exposure;
 mod haste;
+mod holdings;
 mod opening;
 mod output;
+mod patience;
 mod regroup;
 mod room;
 mod salvage;
@@ -28,6 +30,7 @@ use super::{
 };
 use crate::job::{Ending, Mode};
 use lockclock_memory::PAGE_SIZE;
+use patience::{PAUSE_PATIENCE, Patience};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,16 +51,10 @@ const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
 /// Each is begun early enough to be whole when the last is this old, unless the job would then run less than so many times as long as it pauses.
 const MOST_AT_RISK: Duration = Duration::from_secs(60);
 const LEAST_RUN_PER_PAUSE: u32 = 16;
-/// How long the job is kept waiting for its last worker to stand still.
-const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
-/// With `--data` that time begins again at each new record of the undo log, for so long in all.
-const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
 const SIGNALLING_TIME: Duration = Duration::from_secs(2);
-/// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
-const MAX_HELD_OUTPUT: usize = 64 << 20;
 /// A long line is let out in pieces of this size. Slurm passes it on in pieces of a size that divides this, so it keeps no rest.
 const LINE_PIECE: usize = 64 << 10;
 
@@ -82,6 +79,7 @@ struct Initiator<'a, D> {
     attempts: u32,
     early: exposure::Early,
     setbacks: best_effort::Setbacks,
+    holdings: holdings::Holdings,
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
@@ -106,6 +104,7 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         attempts: 0,
         early,
         setbacks,
+        holdings: Default::default(),
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
@@ -127,6 +126,12 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
 /// How many of the last bytes of output are neither in a whole line nor in a whole piece of one.
 fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
+}
+
+/// Adds output to what is left of the earlier, which is mostly little. No second copy of the new is made.
+fn append(earlier: &mut Vec<u8>, mut new: Vec<u8>) {
+    new.splice(..0, earlier.drain(..));
+    *earlier = new;
 }
 
 /// The longest that the job may run after an attempt which took so long in all, and paused it for so long.
@@ -216,6 +221,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.compare_builds(&reports).map_err(stop)?;
         }
         self.compare_machines(&reports).await?;
+        self.set_allowance(&reports);
         let has_parted = reports.iter().any(|it| it.has_parted);
         let has_begun = reports.iter().any(|it| it.has_begun);
         if incarnation.is_afresh() && !has_begun {
@@ -279,6 +285,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.announce(&cause)?;
         }
         self.follow_output()?;
+        self.renew_holdings()?;
         term.change(|state| state.outlet.is_open = true)?;
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
@@ -382,11 +389,13 @@ impl<D: Driver> Initiator<'_, D> {
         let (term, rules) = (self.term, self.term.rules());
         let (mut interval, begun) = (rules.every.unwrap_or(MIN_INTERVAL), term.now());
         loop {
-            let (start, timeout) = (term.now(), rules.job.failure_timeout);
+            let (start, timeout, holdings) = (term.now(), rules.job.failure_timeout, self.holdings);
             let is_wanted = |state: &mut State| {
+                let has_batch = state.run.output.len() > holdings.allowance.output_batch(0);
                 let is_full = state.run.has_many_readings
                     || state.run.is_output_full()
-                    || state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
+                    || holdings.is_log_due(state)
+                    || has_batch && term.now() - start > MIN_INTERVAL;
                 is_full || state.run.is_adjourning() || state.run.ending.is_some()
             };
             let is_due = |state: &mut State| {
@@ -433,6 +442,7 @@ impl<D: Driver> Initiator<'_, D> {
             self.early.charge(term.now(), cost, is_whole, longest);
             if !is_whole {
                 self.bound_output().await?;
+                self.bound_log().await?;
             }
             let run = cost * if had_none && is_whole { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = match rules.every {
@@ -550,7 +560,11 @@ impl<D: Driver> Initiator<'_, D> {
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let (mut kept, footprint, count) = (self.manifest.output.to_vec(), self.manifest.footprint, output);
-        self.term.change(|state| kept.extend(state.run.output.drain(..output)))?;
+        let taken = self.term.change(|state| {
+            let later = state.run.output.split_off(output);
+            std::mem::replace(&mut state.run.output, later)
+        })?;
+        append(&mut kept, taken);
         let waits = self.term.rules().needs_whole_lines && manifest.ending.is_none();
         let (unfinished, output) = (if waits { unfinished(&kept) } else { 0 }, Arc::new(kept.into()));
         let input = self.term.change(|state| state.input.digest(manifest.input_read))?;
@@ -567,7 +581,7 @@ impl<D: Driver> Initiator<'_, D> {
         self.manifest.footprint = self.term.change(extend)?.map_err(|why| self.term.stop(why))?;
         self.manifest.note_output();
         self.manifest.filtered_at = self.term.change(|state| state.agreement.filtered_at())?;
-        let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
+        self.propose().await?;
         planted::bug!(OutputLetOutEarly => self.let_out(false).await?);
         let has_stashes =
             self.term.change(|state| state.heritage.iter().any(|it| !it.undo.stashes().is_empty()))?;
@@ -796,9 +810,9 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
-        let (start, mut earlier) = (self.term.now(), Census::default());
-        let (mut progress, mut logged) = (start, 0);
-        while self.term.now() - progress < self.pause_patience {
+        let (rules, mut earlier) = (self.term.rules(), Census::default());
+        let mut patience = Patience::new(self.term.now(), self.pause_patience, rules.job.failure_timeout);
+        while !patience.has_run_out(self.term.now()) {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
             // Nor can one whose first touch is held.
@@ -810,13 +824,12 @@ impl<D: Driver> Initiator<'_, D> {
             } else if is_consistent(&earlier, &later) {
                 return Ok(later);
             }
+            patience.handle_census(&later, self.term.now());
             earlier = later;
-            // A worker whose call waits in line for the disks cannot stand still either, but that line is getting shorter.
-            let now_logged =
-                self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
-            let may_wait = self.term.rules().has_data && self.term.now() - start < LOGGING_PATIENCE;
-            if std::mem::replace(&mut logged, now_logged) < now_logged && may_wait {
-                progress = self.term.now();
+            if rules.has_data {
+                let logged =
+                    self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
+                patience.handle_log(logged, self.term.now());
             }
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
