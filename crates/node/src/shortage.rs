@@ -1,8 +1,9 @@
 //! Reads the machine's [`Ledger`]. A control group's limit counts as the machine's size.
 
 use crate::plan::Plan;
+use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::Time;
-use lockclock_protocol::job::{OnFailure, Shortage};
+use lockclock_protocol::job::{Lack, OnFailure, Shortage};
 use lockclock_protocol::restart::{Claim, Ledger};
 use lockclock_sys::descendants::children;
 use std::fs::read_to_string;
@@ -47,6 +48,7 @@ pub struct Gauge {
     expendable: Option<u64>,
     /// The control groups around this process that have a limit, each with that limit.
     groups: Vec<(PathBuf, u64)>,
+    last_look: Time,
     due: Time,
 }
 
@@ -72,6 +74,7 @@ impl Gauge {
             nodes_per_host: 1,
             expendable: None,
             groups,
+            last_look: Time(0),
             due: Time(0),
         }
     }
@@ -104,8 +107,11 @@ impl Gauge {
         let (ledger, claim) = (self.ledger(), self.claim);
         let lasts = |bytes: u64, rate: f64| Duration::from_secs_f64(bytes as f64 / rate);
         let least = lasts(ledger.free, USUAL_FILL).clamp(LEAST_GAP, GAP);
-        self.due = now
-            + lasts(ledger.free.saturating_sub(ledger.goal(claim)), FASTEST_FILL).clamp(least, LONGEST_GAP);
+        let most = if claim.throttle.is_some() { GAP } else { LONGEST_GAP };
+        self.due =
+            now + lasts(ledger.free.saturating_sub(ledger.goal(claim)), FASTEST_FILL).clamp(least, most);
+        let passed = (now - std::mem::replace(&mut self.last_look, now)).min(LONGEST_GAP).as_secs_f64();
+        let allowance = claim.throttle.map(|rate| ((rate as f64 * passed) as usize).div_ceil(PAGE_SIZE));
         let is_blamed = || !self.is_blameless(ledger.size.saturating_sub(ledger.free));
         let is_crowded = ledger.is_crowded(claim) && is_blamed();
         let since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
@@ -116,9 +122,8 @@ impl Gauge {
             let capacity = ledger.capacity() / u64::from(self.copies + self.checkpoint_copies);
             return Some(Shortage::Fatal { capacity: NonZeroU64::new(capacity)? });
         }
-        Some(Shortage::Pages(
-            ledger.lack(Claim { can_yield: claim.can_yield && holds == is_crowded, ..claim }, holds),
-        ))
+        let lack = ledger.lack(Claim { can_yield: claim.can_yield && holds == is_crowded, ..claim }, holds);
+        Some(Shortage::Pages(Lack { allowance, ..lack }))
     }
 
     /// Goes by this from the next turn on.

@@ -482,6 +482,16 @@ pub enum Bug {
     CancelledParcelsUnmissed,
     /// The pages that a hastened draft has left unread are not read at the cut.
     UnreadDraftForgotten,
+    /// A page that a later round of a draft reads is kept as an earlier round had read it too.
+    EarlierRoundKept,
+    /// A worker keeps its pages open at a cut, so every later one counts them as written.
+    PagesStayOpenAtCut,
+    /// A machine that has no room keeps its part of the second copies.
+    FullMachineHoldsCopies,
+    /// A share's new holder is sent only the difference from the last.
+    NewHolderSentDifference,
+    /// After the commit, a share's old holder is taken to have it.
+    MovedHolderForgotten,
     /// A job that has had SIGTERM sends its checkpoint for as long as that takes.
     LastCheckpointHasNoDeadline,
     /// A crowded holder gives up a share of which the runner has no copy.

@@ -842,7 +842,6 @@ impl Host for Machine {
         if !matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
             self.halt(written).await?;
         }
-        self.budget = Budget::new(self.term.warden.setting.job.copies);
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         super::user_signals::check_passed_on(term)?;
         super::user_signals::read_boards(term)?;
@@ -882,10 +881,15 @@ impl Host for Machine {
         })
     }
 
-    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+    fn read_pages(
+        &mut self,
+        pages: &PageMap,
+        earlier: &LocalCheckpoint,
+        is_budgeted: bool,
+    ) -> Result<Vec<Share>, Failure> {
         let image = File::open(&self.image)?;
         read_in_parts(&Vec::from_iter(pages.blocks()), |&(block, pages), part| {
-            let fill = process::pages_of(&image, &self.budget);
+            let fill = process::pages_of(&image, is_budgeted.then_some(&self.budget));
             Ok(runs(block.pages(pages)).try_for_each(|run| part.read(None, run, &fill, earlier))?)
         })
     }

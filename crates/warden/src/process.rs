@@ -324,7 +324,7 @@ pub fn read(
                 Backing::Nothing | Backing::Break => OwnPages::of(&range, &pagemap, &memory, true)?,
             };
             written.iter().try_for_each(|run| {
-                share.read(Some(worker), run.clone(), pages_of(&memory, budget), earlier)
+                share.read(Some(worker), run.clone(), pages_of(&memory, Some(budget)), earlier)
             })?;
             let allowed =
                 [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)].into_iter();
@@ -347,9 +347,9 @@ pub fn blueprint(worker: WorkerId, share: &Share) -> Blueprint {
 }
 
 /// A way to read pages from a file in which each lies at its address.
-pub fn pages_of(file: &File, budget: &Budget) -> impl Fn(Page, &mut [PageBytes]) -> io::Result<()> {
-    |first, pages| {
-        budget.spend(pages.len())?;
+pub fn pages_of(file: &File, budget: Option<&Budget>) -> impl Fn(Page, &mut [PageBytes]) -> io::Result<()> {
+    move |first, pages| {
+        budget.map_or(Ok(()), |it| it.spend(pages.len()))?;
         file.read_exact_at(pages.as_flattened_mut(), first.start().0)
     }
 }

@@ -45,12 +45,14 @@ pub struct Claim {
     pub can_yield: bool,
     /// Whether it does so sooner than have the nodes spill.
     pub yields_first: bool,
+    /// The most bytes that a node's workers are to fill in a second, so that a draft can catch up with them.
+    pub throttle: Option<u64>,
 }
 
 impl Claim {
     /// As an incarnation begins.
     pub fn first(is_best_effort: bool) -> Self {
-        Self { wants_room: true, may_spill: false, can_yield: true, yields_first: is_best_effort }
+        Self { wants_room: true, can_yield: true, yields_first: is_best_effort, ..Self::default() }
     }
 }
 
@@ -133,7 +135,7 @@ impl Ledger {
         let needed = if may_spill { wanted } else { pages(self.margin(), programs) };
         let early = (self.fatal() + SPILLING_HEADROOM).min(self.size / CHECKPOINTS_SHARE);
         let advisable = needed.max(pages(self.keep_free.unwrap_or(early), programs));
-        Lack { wanted, needed, advisable, holds, window }
+        Lack { wanted, needed, advisable, holds, window, allowance: None }
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Findings {
     pub discarded: PageMap,
     /// Those that it has spilled since it last said.
     pub spilled: PageMap,
+    /// Those that it is going to spill.
+    pub leaving: PageMap,
     /// Those that its workers can write.
     pub open: PageMap,
 }
@@ -78,6 +80,7 @@ impl Chores {
                     masters,
                     discarded,
                     spilled: node.engine_mut().take_spilled(),
+                    leaving: node.engine()?.leaving_pages(),
                     open: node.engine()?.open_pages(),
                     ..Findings::default()
                 });

@@ -10,6 +10,7 @@
 //! advance. While nobody waits there, all other passes have been noticed, so the sum is a multiple of the count only if that has come true.
 
 use super::Report;
+use super::placement::find_filled;
 use crate::call::{Barrier, Call, Question};
 use crate::registry::Roster;
 use crate::{Machine, WorkerId};
@@ -179,24 +180,39 @@ pub type Masters = BTreeMap<Machine, PageMap>;
 /// The pages that one member is to read, by the place of the member that is to save them.
 pub type Deal = BTreeMap<usize, PageMap>;
 
+/// When pages are to be read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Occasion {
+    /// While the workers stand still. Whatever fits is saved where it is, since that is quickest.
+    Pause,
+    /// While they run. A machine that the program is filling saves nothing, or it would soon have to give the checkpoint up. That costs
+    /// its link no more, since one copy would have to leave in any case.
+    Draft,
+}
+
 /// Deals each page that may have been written to one member, given what each has reported.
 ///
 /// Any member can read any page, so `masters` may be out of date. Following them only spares the pages a journey.
 /// What does not fit there, as on a machine that `main` has filled, is saved by the members that have most room.
 /// So many pages have been `drafted` already, and have yet to be copied.
-pub(super) fn deal_pages(reports: &[Report], drafted: usize, copies: u8) -> Vec<Deal> {
+pub(super) fn deal_pages(reports: &[Report], drafted: usize, copies: u8, occasion: Occasion) -> Vec<Deal> {
     let (mut left, mut deals) = (PageMap::default(), vec![Deal::new(); reports.len()]);
     reports.iter().for_each(|report| left.add(report.written.blocks()));
     // A member will also be sent copies of others' pages, and must not be left with nothing to spare.
     let (bytes, copies) = (((left.len() + drafted) * PAGE_SIZE) as u64, u64::from(copies));
     let coming = bytes * (copies - 1) / reports.len() as u64;
-    let mut room = Vec::from_iter(reports.iter().map(|it| it.room.saturating_sub(coming) / (copies + 1)));
-    let mut overflow = Vec::new();
+    let share = |(report, is_filled): (&Report, bool)| match is_filled && occasion == Occasion::Draft {
+        true => 0,
+        false => report.room.saturating_sub(coming) / (copies + 1),
+    };
+    let mut room = Vec::from_iter(reports.iter().zip(find_filled(reports)).map(share));
+    let (mut spare, mut overflow) = (Vec::from_iter(reports.iter().map(|it| it.room)), Vec::new());
     let masters = reports.iter().flat_map(|it| &it.masters).map(|(machine, pages)| (machine.0.into(), pages));
     let writers = reports.iter().map(|it| &it.written).enumerate();
     for (place, pages) in masters.chain(writers) {
         for (block, pages) in pages.blocks().map(|(block, pages)| (block, pages & left.of(block))) {
             if take(&mut room[place], pages) {
+                take(&mut spare[place], pages);
                 deals[place].entry(place).or_default().add([(block, pages)]);
             } else {
                 overflow.push((place, block, pages));
@@ -205,24 +221,16 @@ pub(super) fn deal_pages(reports: &[Report], drafted: usize, copies: u8) -> Vec<
         left.remove(pages.blocks());
     }
     for (place, block, pages) in overflow {
-        let roomiest = (0..room.len()).max_by_key(|&place| room[place]).expect("there are members");
-        let saver = if take(&mut room[roomiest], pages) { roomiest } else { place };
+        let roomiest = (0..room.len())
+            .max_by_key(|&it| (room[it] >= bytes_of(pages), spare[it]))
+            .expect("there are members");
+        // Many of the pages may be unchanged, and then take no room. So they are dealt even if they do not seem to fit.
+        let is_roomier = take(&mut room[roomiest], pages) || spare[roomiest] / 2 > spare[place];
+        let saver = if is_roomier { roomiest } else { place };
+        spare[saver] = spare[saver].saturating_sub(bytes_of(pages));
         deals[place].entry(saver).or_default().add([(block, pages)]);
     }
     deals
-}
-
-/// The part of these deals that is better read while the workers run, as a *draft*, unless no member has `least` pages of that.
-///
-/// It is the pages that no worker can write just now, such as a model that `main` has filled. That is only a guess at which
-/// will stay as they are. Those that do not are reported as written at the next cut, and read again.
-pub(super) fn draft_of(deals: &[Deal], reports: &[Report], least: usize) -> Option<Vec<Deal>> {
-    let (mut open, mut drafts) = (PageMap::default(), deals.to_vec());
-    reports.iter().for_each(|report| open.add(report.open.blocks()));
-    for pages in drafts.iter_mut().flat_map(Deal::values_mut) {
-        pages.remove(Vec::from_iter(pages.blocks().map(|(block, _)| (block, open.of(block)))));
-    }
-    drafts.iter().any(|draft| draft.values().map(PageMap::len).sum::<usize>() >= least).then_some(drafts)
 }
 
 /// The most pages that a checkpoint would have one member publish or read. A page that many are writing costs each of them.
@@ -241,9 +249,13 @@ pub(super) fn pages_of(deals: &[Deal]) -> PageMap {
     all
 }
 
+fn bytes_of(pages: PageSet) -> u64 {
+    (pages.len() * PAGE_SIZE) as u64
+}
+
 /// Takes these pages' bytes from `room`, if it has that many.
 fn take(room: &mut u64, pages: PageSet) -> bool {
-    room.checked_sub((pages.len() * PAGE_SIZE) as u64).map(|rest| *room = rest).is_some()
+    room.checked_sub(bytes_of(pages)).map(|rest| *room = rest).is_some()
 }
 
 #[cfg(test)]
@@ -270,7 +282,7 @@ mod tests {
         let main = Report { written: pages(&[1, 2, 3]), ..Report::default() };
         let home = Report { masters: [(Machine(1), pages(&[2, 4]))].into(), ..Report::default() };
         assert_eq!(
-            deal_pages(&[main, home], 0, 2),
+            deal_pages(&[main, home], 0, 2, Occasion::Pause),
             [[(0, pages(&[1, 3]))].into(), [(1, pages(&[2]))].into()]
         );
     }
@@ -289,7 +301,7 @@ mod tests {
     fn what_a_machine_has_no_room_for_is_saved_by_others() {
         let member = |pages: u64| Report { room: (64 + 3 * pages) * PAGE_SIZE as u64, ..Report::default() };
         let main = Report { written: (0..4 * 64).map(Page).collect(), ..member(64) };
-        let dealt = deal_pages(&[main, member(128), member(100), member(0)], 0, 2);
+        let dealt = deal_pages(&[main, member(128), member(100), member(0)], 0, 2, Occasion::Pause);
         assert_eq!(Vec::from_iter(dealt[0].values().map(|it| it.pages().count())), [64, 128, 64]);
     }
 }

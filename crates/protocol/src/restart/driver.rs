@@ -375,8 +375,13 @@ pub trait Host {
     /// Reads the workers' processes, in any number of parts. A checkpoint begins with those.
     fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure>;
 
-    /// The same for these pages of the first node's image.
-    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure>;
+    /// The same for these pages of the first node's image. If that `is_budgeted`, it fails sooner than leave no room for others' shares.
+    fn read_pages(
+        &mut self,
+        pages: &PageMap,
+        earlier: &LocalCheckpoint,
+        is_budgeted: bool,
+    ) -> Result<Vec<Share>, Failure>;
 
     /// Returns once the program has ended here, and its output has been sent.
     async fn await_end(&mut self) -> Result<(), Over>;

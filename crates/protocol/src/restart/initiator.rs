@@ -19,8 +19,10 @@ mod regroup;
 mod room;
 mod salvage;
 
-use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent};
+use super::cut::{heaviest_load, is_consistent};
 use super::interruption::{IS_TOO_SLOW, is_cancellation};
+use super::placement::{Layout, place};
+use super::rounds::Rounds;
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -79,6 +81,10 @@ struct Initiator<'a, D> {
     term: &'a D,
     /// Of the last whole checkpoint.
     manifest: Manifest,
+    /// When that was cut, or else when the workers began to run.
+    saved_at: Duration,
+    layout: Layout,
+    rounds: Rounds,
     attempts: u32,
     early: exposure::Early,
     setbacks: best_effort::Setbacks,
@@ -100,9 +106,13 @@ struct Initiator<'a, D> {
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
     let (manifest, early, setbacks, warnings, stragglers) = Default::default();
+    let job = term.rules().job;
     let mut initiator = Initiator {
         term,
         manifest,
+        saved_at: Duration::ZERO,
+        layout: term.incarnation().layout(job.copies.into()),
+        rounds: Rounds::new(term.incarnation().members.len(), job.limits.drafted_pages),
         attempts: 0,
         early,
         setbacks,
@@ -305,7 +315,7 @@ impl<D: Driver> Initiator<'_, D> {
             return Err(stop(reason.unwrap_or(what)));
         }
         info!(incarnation = incarnation.number, "the workers run");
-        self.early.since = term.now();
+        (self.early.since, self.saved_at) = (term.now(), term.now());
         term.change(|state| state.agreement.note_running())
     }
 
@@ -589,8 +599,8 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// The members that are shutting down, if no other has had SIGTERM by the time that it would, and the job can do without them.
     async fn leavers(&self) -> Result<Vec<Peer>, Over> {
-        let (incarnation, copies) = (self.term.incarnation(), self.term.rules().job.copies);
-        let (layout, kept) = (incarnation.layout(copies.into()), incarnation.changes.refusal.as_ref());
+        let incarnation = self.term.incarnation();
+        let (layout, kept) = (&self.layout, incarnation.changes.refusal.as_ref());
         let must_stop = |state: &mut State| {
             let all = &state.run.terminations;
             let is_leaving = |peer: &Peer| all.contains_key(peer);
@@ -712,8 +722,9 @@ impl<D: Driver> Initiator<'_, D> {
             let _ = self.ask(Order::Go).await?;
         }
         self.last_pause = self.term.now() - start - drafting;
-        let ((manifest, output), pause) = (cut?, self.last_pause);
+        let ((manifest, output), pause, saved_at) = (cut?, self.last_pause, self.term.now());
         let manifest = self.store(manifest, pause, is_last).await?;
+        self.saved_at = saved_at;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
         self.commit(manifest, output).await?;
         info!(count, ?pause, ?drafting, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
@@ -721,7 +732,12 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
-    async fn store(&self, manifest: Manifest, pause: Duration, is_last: bool) -> Result<Manifest, Failure> {
+    async fn store(
+        &mut self,
+        manifest: Manifest,
+        pause: Duration,
+        is_last: bool,
+    ) -> Result<Manifest, Failure> {
         let judge = |what: String| match what == HAS_ENDED
             || what.ends_with(HAS_SEEN_SIGTERM)
             || is_cancellation(&what)
@@ -730,18 +746,14 @@ impl<D: Driver> Initiator<'_, D> {
             false => self.term.stop(what).into(),
         };
         let reports = self.ask(Order::Compose).await?.map_err(judge)?;
-        let deliveries = || reports.iter().flat_map(|it| &it.bytes_for);
-        let bytes_for = |member| deliveries().filter(|it| it.0 == member).map(|it| it.1).sum::<u64>();
-        let members = &self.term.incarnation().members;
-        if members.iter().zip(&reports).any(|(&member, it)| bytes_for(member) > it.room) {
-            return Err(Failure::Obstacle(IS_TOO_LARGE.into()));
-        }
-        let (bytes_sent, bytes_kept) =
-            (deliveries().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
+        let (moves, bytes_sent) = place(&self.layout, &self.term.incarnation().members, &reports)
+            .ok_or_else(|| Failure::Obstacle(IS_TOO_LARGE.into()))?;
+        let bytes_kept = reports.iter().map(|it| it.bytes_kept).sum();
         let cost =
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
-        self.ask_in_time(Order::Store, is_last).await?.map_err(judge)?;
+        self.ask_in_time(Order::Store(moves.clone()), is_last).await?.map_err(judge)?;
+        moves.into_iter().for_each(|(share, holders)| self.layout[share] = holders);
         Ok(Manifest { cost, workers, ..manifest })
     }
 
@@ -769,27 +781,10 @@ impl<D: Driver> Initiator<'_, D> {
         may_draft: bool,
         drafting: &mut Duration,
     ) -> Result<(Manifest, usize), Failure> {
-        let job = self.term.rules().job;
-        let (mut manifest, mut reports) = self.prepare().await?;
-        self.compare_rooms(&reports).await?;
-        self.count_machines(&reports);
-        let mut dealt = deal_pages(&reports, 0, job.copies);
-        if may_draft && let Some(draft) = draft_of(&dealt, &reports, job.limits.drafted_pages) {
-            let _ = self.ask(Order::Go).await?;
-            let start = self.term.now();
-            let outcome = self.draft(draft, is_last).await;
-            *drafting = self.term.now() - start;
-            let (drafted, unread) = outcome?;
-            (manifest, reports) = self.prepare().await?;
-            for (report, pages) in reports.iter_mut().zip(unread) {
-                planted::bug!(UnreadDraftForgotten => continue);
-                report.written.add(pages.blocks());
-            }
-            dealt = deal_pages(&reports, drafted, job.copies);
-        }
+        let (manifest, reports, dealt) = self.find_last_cut(is_last, may_draft, drafting).await?;
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (files, premises) = sum_up(reports);
-        let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
+        let savers = self.layout.iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { savers, input_read, files, premises, ..manifest };
         self.ask_in_time(Order::Save(dealt), is_last).await?.map_err(Failure::Obstacle)?;
         Ok((manifest, output))

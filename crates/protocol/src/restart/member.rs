@@ -2,24 +2,21 @@
 //!
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
-//!
-//! A draft's pages are read while the workers run, and may be torn. But every page that can have changed since the cut before the
-//! draft is reported as written at the cut after it, just as between two checkpoints, and is then read again.
 
+mod reading;
 mod room;
 
-use super::cut::pages_of;
 use super::interruption::would_be_late;
-use super::shares::FIRST_PARCEL;
+use super::placement::{Layout, Shipment};
 use super::{
-    Attempt, CheckpointId, Chore, Deal, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over,
+    Attempt, CheckpointId, Chore, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over,
 };
 use super::{Cancellation, HAS_ENDED, LocalCheckpoint, Peer, Piece, Report, Share, ShareId, State, Which};
 use crate::NodeId;
 use crate::call::Access;
 use crate::registry::Roster;
-use lockclock_memory::{Block, PAGE_SIZE, PageMap, PageSet};
-use std::collections::VecDeque;
+use lockclock_memory::{PAGE_SIZE, PageMap};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// The most pieces that a member has on their way. Orders, output and the undo log wait behind those.
@@ -29,8 +26,9 @@ const WINDOW_PIECES: usize = 32;
 struct Member<'a, D, H> {
     term: &'a D,
     host: &'a mut H,
-    /// The holders of each share, as [`Incarnation::layout`](super::Incarnation::layout) gives them.
-    layout: Vec<Vec<Peer>>,
+    /// Of the last whole checkpoint, or as [`Incarnation::layout`](super::Incarnation::layout) gives it; and what the next changes in that.
+    layout: Layout,
+    moves: BTreeMap<usize, Vec<Peer>>,
     /// What this machine answers for of the last whole checkpoint, and of the attempt in progress once that is composed.
     last: LocalCheckpoint,
     next: LocalCheckpoint,
@@ -42,8 +40,10 @@ struct Member<'a, D, H> {
     /// What has been read for the next, and the pages that were dealt to any machine for that.
     read: Vec<Share>,
     dealt: PageMap,
-    /// The pages that its nodes have spilled since the attempt's first cut, as far as it has asked.
+    /// The pages that its nodes have spilled since the last cut, as far as it has asked.
     spilled: PageMap,
+    /// Those that they were going to spill when it last asked.
+    leaving: PageMap,
     /// How many parcels it has sent.
     parcels: usize,
     concessions: room::Concessions,
@@ -58,6 +58,7 @@ pub async fn serve(term: &impl Driver, host: &mut impl Host) {
         term,
         host,
         layout,
+        moves: BTreeMap::new(),
         last,
         next,
         attempt,
@@ -66,6 +67,7 @@ pub async fn serve(term: &impl Driver, host: &mut impl Host) {
         read,
         dealt,
         spilled,
+        leaving: PageMap::default(),
         parcels,
         concessions,
     };
@@ -101,11 +103,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
-            Order::Draft(deals) => self.draft(&deals, &mut report).await,
+            Order::Draft(draft) => self.draft(&draft, &mut report).await,
             Order::Save(deals) => self.save(&deals).await,
             Order::Compose => self.compose(&mut report),
             Order::Abandon => Ok(self.free_attempt().and_then(|()| self.end_attempt())?),
-            Order::Store => self.store().await,
+            Order::Store(moves) => self.store(moves).await,
             Order::Finish => {
                 self.host.await_end().await?;
                 self.host.sync_files()
@@ -290,7 +292,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     async fn locate(&mut self, report: &mut Report) -> Result<(), Failure> {
         let findings = self.host.do_chore(Which::All, Chore::Locate).await?;
+        self.leaving = PageMap::default();
         for found in findings {
+            self.leaving.add(found.leaving.blocks());
             report.open.add(found.open.blocks());
             self.spilled.add(found.spilled.blocks());
             for (machine, pages) in found.masters {
@@ -309,6 +313,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn pause(&mut self, report: &mut Report) -> Result<(), Failure> {
+        self.throttle(None);
         report.census = self.host.pause().await?;
         let findings = self.host.do_chore(Which::All, Chore::ReadRoster).await?;
         report.census.roster = findings.into_iter().find_map(|it| it.roster);
@@ -330,81 +335,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         draft
     }
 
-    /// Reads pages that will probably stay as they are.
-    async fn draft(&mut self, deals: &[Deal], report: &mut Report) -> Result<(), Failure> {
-        let dealt = pages_of(deals);
-        self.drafted.add(self.written.blocks().map(|(block, pages)| (block, pages & dealt.of(block))));
-        self.written.remove(dealt.blocks());
-        self.dealt.add(dealt.blocks());
-        self.read_deal(deals, Some(&mut report.unread)).await
-    }
-
-    /// Reads what may have changed.
-    async fn save(&mut self, deals: &[Deal]) -> Result<(), Failure> {
-        let changed = pages_of(deals);
-        for part in &mut self.read {
-            planted::bug!(OutdatedDraftKept => continue);
-            part.pages.retain(|&(_, page), _| !changed.contains(page));
-        }
-        self.dealt.add(changed.blocks());
-        self.read.extend(self.host.read_workers(&self.last)?);
-        self.read_deal(deals, None).await
-    }
-
-    /// Reads the pages that are dealt to this member, and passes on those that others are to save. In a draft, it leaves
-    /// `unread` those that have been spilled since, and all the rest once it is hastened.
-    async fn read_deal(&mut self, deals: &[Deal], mut unread: Option<&mut PageMap>) -> Result<(), Failure> {
-        let (term, place) = (self.term, self.term.place());
-        let mut batches = Vec::new();
-        for (&saver, pages) in &deals[place] {
-            let (blocks, size) = (Vec::from_iter(pages.blocks()), term.rules().job.limits.checkpoint_blocks);
-            batches.extend(blocks.chunks(size).enumerate().map(|(turn, it)| (turn, saver, it.to_vec())));
-        }
-        // The savers take turns, so that several connections are busy.
-        batches.sort_by_key(|&(turn, ..)| turn);
-        for (_, saver, mut blocks) in batches {
-            let haste = term.change(|state| {
-                self.check_use(state).map(|()| state.run.interruptions.haste(self.attempt))
-            })??;
-            if let Some(unread) = &mut unread {
-                if haste.is_none() {
-                    self.note_spills().await?;
-                }
-                let is_left = |it: &mut (Block, _)| haste.is_some() || !self.spilled.of(it.0).is_empty();
-                unread.add(blocks.extract_if(.., is_left));
-            }
-            if blocks.is_empty() {
-                continue;
-            }
-            for part in self.read_pages(blocks).await? {
-                if saver == place {
-                    self.read.push(part);
-                } else {
-                    self.parcels += 1;
-                    let parcel = (place + 1) * FIRST_PARCEL + self.parcels % FIRST_PARCEL;
-                    let pieces = part.pieces((self.attempt, parcel), None).0;
-                    self.send([(term.incarnation().members[saver], pieces)].into()).await?;
-                }
-            }
-        }
-        self.unless_ended(|state| (state.run.pieces_on_their_way == 0).then_some(())).await
-    }
-
-    async fn note_spills(&mut self) -> Result<(), Failure> {
-        let findings = self.host.do_chore(Which::All, Chore::TakeSpilled).await?;
-        findings.iter().for_each(|found| self.spilled.add(found.spilled.blocks()));
-        Ok(())
-    }
-
-    async fn read_pages(&mut self, blocks: Vec<(Block, PageSet)>) -> Result<Vec<Share>, Failure> {
-        let mut pages = PageMap::default();
-        pages.add(blocks);
-        self.host.do_chore(Which::First, Chore::Hold(pages.clone(), Access::Read)).await?;
-        let parts = self.host.read_pages(&pages, &self.last);
-        self.host.do_chore(Which::First, Chore::LetGo).await?;
-        parts
-    }
-
     /// Takes what the others have read for this member. All of them have reported since.
     fn collect_parcels(&mut self) -> Result<(), Failure> {
         self.read.extend(self.term.change(|state| state.shares.take_parcels(self.attempt))?);
@@ -417,24 +347,45 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let changed = std::mem::take(&mut self.dealt);
         self.next = self.last.successor(self.attempt, &changed, std::mem::take(&mut self.read));
         report.bytes_kept = self.next.shares().iter().map(|(_, share)| share.bytes()).sum();
-        report.bytes_for = self.deliveries().map(|(holder, (_, bytes))| (holder, bytes)).collect();
-        (report.workers, report.room) = (self.next.workers().collect(), self.host.room());
+        self.moves.clear();
+        let shipment = |(share, holder, whole, (_, bytes)): (_, _, &Share, _)| Shipment {
+            share,
+            holder,
+            bytes,
+            whole: whole.bytes(),
+        };
+        report.shipments = self.deliveries().map(shipment).collect();
+        (report.workers, report.size, report.room) =
+            (self.next.workers().collect(), self.host.size(), self.host.room());
         Ok(())
     }
 
-    /// The pieces of each of the next shares for each of its other holders, and their bytes. A holder that has the last
-    /// is sent only what has changed.
-    fn deliveries(&self) -> impl Iterator<Item = (Peer, (impl Iterator<Item = Piece>, u64))> {
+    /// Those of one of the next shares.
+    fn holders_of(&self, index: usize) -> &[Peer] {
+        self.moves.get(&index).unwrap_or(&self.layout[index])
+    }
+
+    /// Each of the next shares with its number, for each of its other holders, with the pieces for that one and their bytes. A holder
+    /// that has the last is sent only what has changed.
+    fn deliveries(&self) -> impl Iterator<Item = (usize, Peer, &Share, (impl Iterator<Item = Piece>, u64))> {
         let (incarnation, base) = (self.term.incarnation(), self.last.checkpoint());
         self.next.shares().iter().zip(self.last.shares()).flat_map(move |((index, next), (_, last))| {
-            self.layout[*index][1..].iter().map(move |holder| {
+            self.holders_of(*index)[1..].iter().map(move |holder| {
                 let has_kept = self.has_kept(*holder, *index);
                 planted::bug!(ShedCopyTakenForBase => let has_kept = true);
+                let is_old = self.layout[*index].contains(holder);
+                planted::bug!(NewHolderSentDifference => let is_old = true);
                 let is_based = !last.pages.is_empty()
+                    && is_old
                     && has_kept
                     && (base != incarnation.checkpoint
                         || incarnation.shares[*index].holders.contains(holder));
-                (*holder, next.pieces((self.attempt, *index), is_based.then_some((base, last))))
+                (
+                    *index,
+                    *holder,
+                    &**next,
+                    next.pieces((self.attempt, *index), is_based.then_some((base, last))),
+                )
             })
         })
     }
@@ -478,15 +429,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.term.until(|state| self.check_use(state).map(|()| look(state)).transpose()).await?
     }
 
-    async fn store(&mut self) -> Result<(), Failure> {
-        self.send(self.deliveries().map(|(holder, (pieces, _))| (holder, pieces)).collect()).await?;
+    async fn store(&mut self, moves: BTreeMap<usize, Vec<Peer>>) -> Result<(), Failure> {
+        self.moves = moves;
+        self.send(self.deliveries().map(|(_, holder, _, (pieces, _))| (holder, pieces)).collect()).await?;
         for (index, share) in self.next.shares() {
             self.term.change(|state| state.shares.insert((self.attempt, *index), share.clone()))?;
         }
         planted::bug!(CountedBeforeWhole => return Ok(()));
-        for (index, _) in
-            self.layout.iter().enumerate().filter(|(_, holders)| holders.contains(&self.term.me()))
-        {
+        for index in (0..self.layout.len()).filter(|&it| self.holders_of(it).contains(&self.term.me())) {
             self.await_share((self.attempt, index)).await?;
         }
         self.term.outwait_sigterm()
@@ -501,7 +451,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     /// Frees all of the attempt, and whatever is still to come of it.
     fn free_attempt(&mut self) -> Result<(), Over> {
-        (self.read, self.next, self.dealt) = Default::default();
+        (self.read, self.next, self.dealt, self.moves) = Default::default();
         let drafted = std::mem::take(&mut self.drafted);
         planted::bug!(AbandonedDraftForgetsWrites => let drafted = PageMap::default());
         self.written.add(drafted.blocks());
@@ -518,6 +468,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     fn end_attempt(&mut self) -> Result<(), Over> {
+        self.throttle(None);
         self.term.change(|state| state.run.interruptions.attempt = None)?;
         self.renew_claim()
     }
@@ -526,6 +477,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let kept = self.term.commit()?;
         self.last = std::mem::take(&mut self.next);
         (self.written, self.drafted) = Default::default();
+        planted::bug!(MovedHolderForgotten => self.moves.clear());
+        std::mem::take(&mut self.moves).into_iter().for_each(|(index, holders)| self.layout[index] = holders);
         self.concessions.note_commit();
         self.end_attempt()?;
         kept.map_err(Failure::Obstacle)

@@ -8,7 +8,7 @@
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
-//! An attempt stays within each machine's `budget`, and is open to `interruption`.
+//! An attempt drafts in `rounds`, chooses its holders by `placement`, stays within each machine's `budget`, and is open to `interruption`.
 //! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
 //! `input`, and output that has not been shown. The log tells what must still be there (`inventory`), and what was read before it was changed (`precedence`).
 //!
@@ -38,6 +38,7 @@ mod outlet;
 mod output_file;
 mod packed;
 mod past;
+mod placement;
 mod precedence;
 mod premises;
 mod ranking;
@@ -45,6 +46,7 @@ mod reach;
 mod regrouping;
 mod rewind;
 mod rewrite;
+mod rounds;
 mod selection;
 mod shares;
 mod signals;
@@ -77,7 +79,7 @@ pub use interruption::Cancellation;
 pub use inventory::{Inventory, KeptFile};
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
-pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
+pub use notes::{Cost, Draft, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
 pub use outlet::{Outlet, Showing};
 pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};

@@ -128,15 +128,15 @@ pub enum Order {
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
     /// Do the pages' part of [`Self::Save`] while the workers run. Another [`Self::Prepare`] will tell which have changed meanwhile.
-    Draft(Vec<Deal>),
+    Draft(Draft),
     /// Read your workers' processes, and the pages that are dealt to your place. Pass on those that others are to save.
     Save(Vec<Deal>),
     /// Make your shares of that, and say how much each of their other holders needs, and what you have to spare.
     Compose,
     /// Drop them, since the checkpoint is put off.
     Abandon,
-    /// Send them to their other holders, and get the shares that you keep for others.
-    Store,
+    /// Send them to their other holders, and get the shares that you keep for others. These shares have new holders.
+    Store(BTreeMap<usize, Vec<Peer>>),
     /// Wait until your workers have ended, and their output has been passed on. Sync what they have written.
     Finish,
     /// All have, and the program has ended with 0. Say what it has written, and what it has taken in.
@@ -161,6 +161,17 @@ pub enum Order {
     Part,
 }
 
+/// One pass of a [round](super::rounds).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Draft {
+    /// One for each member.
+    pub deals: Vec<Deal>,
+    /// For each, its [throttle](super::Claim::throttle) until the next cut.
+    pub throttles: Vec<Option<u64>>,
+    /// Whether pages that are about to be spilled are left for a later pass.
+    pub awaits_spills: bool,
+}
+
 /// A member's answer to an order. It fills in what that order calls for.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -182,6 +193,10 @@ pub struct Report {
     pub written: PageMap,
     /// The pages that were dealt to it for a draft, and that it has left unread.
     pub unread: PageMap,
+    /// Whether some of those have yet to be spilled.
+    pub awaits_spills: bool,
+    /// How long the others have taken.
+    pub timings: super::rounds::Timings,
     /// Whether it has given up copies of the last checkpoint's shares.
     pub has_shed: bool,
     /// What its workers can write without asking their nodes.
@@ -207,7 +222,7 @@ pub struct Report {
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
     /// What it is to send of each of its shares to each other holder.
-    pub bytes_for: Vec<(Peer, u64)>,
+    pub shipments: Vec<super::placement::Shipment>,
     /// The size of those shares.
     pub bytes_kept: u64,
     /// The share that has each of its workers.

@@ -86,6 +86,8 @@ pub struct Lack {
     pub holds: bool,
     /// The most spilled pages that it has room for on their way, if it has said.
     pub window: Option<usize>,
+    /// If workers are [throttled](crate::restart::Claim::throttle): the pages that the time since the last look lets them fill.
+    pub allowance: Option<usize>,
 }
 
 impl Job {

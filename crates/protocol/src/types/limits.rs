@@ -78,6 +78,8 @@ limits! {
     checkpoint_blocks: usize = 16, 2;
     /// If some machine has so many to read that no worker can write, all read those first, while the workers run.
     drafted_pages: usize = 16384, 3;
+    /// A worker that has so many open closes them at a cut, so that the next has only those that it has come back to.
+    pages_closed_at_cut: usize = 1024, 2;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
     /// The most of which it asks whether they are blank.

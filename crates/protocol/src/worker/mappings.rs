@@ -78,6 +78,10 @@ impl Mappings {
         !self.open_blocks.is_empty()
     }
 
+    pub fn open_pages(&self) -> usize {
+        self.open_blocks.iter().map(|&block| self.sets(block).open.len()).sum()
+    }
+
     /// At least how many blocks may have been written since the last publication.
     pub fn unpublished_blocks(&self) -> usize {
         self.open_blocks.len().max(self.unpublished.len())

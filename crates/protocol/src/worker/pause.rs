@@ -109,6 +109,14 @@ impl Worker {
         self.meetings.pass != Pass::Single && !self.meetings.has_skipped
     }
 
+    /// A cut has counted all its open pages as written. It closes them if they are many, or every later cut would have to do so too.
+    pub fn close_at_cut(&mut self, memory: &mut impl Memory) {
+        planted::bug!(PagesStayOpenAtCut => return);
+        if self.mappings.open_pages() >= self.limits.pages_closed_at_cut {
+            self.close(memory);
+        }
+    }
+
     /// What a new worker must do to take this one's place. It must be standing still.
     pub fn resumption(&self, memory: &impl Memory) -> Resumption {
         let stores = |changes: Changes| changes.into_iter().map(|(page, diff)| Redo::Store(page, diff));

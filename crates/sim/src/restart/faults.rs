@@ -81,7 +81,7 @@ impl Moment {
             Note::Order(Order::Pause) => Self::Pause,
             Note::Order(Order::Halt | Order::Prepare(_) | Order::Save(_) | Order::Go) => Self::Save,
             Note::Order(Order::Compose | Order::Abandon) => Self::Store,
-            Note::Order(Order::Store | Order::Finish | Order::Propose(_)) | Note::Piece(_) => Self::Store,
+            Note::Order(Order::Store(_) | Order::Finish | Order::Propose(_)) | Note::Piece(_) => Self::Store,
             Note::Order(Order::Commit) => Self::Commit,
             _ => Self::Other,
         }
@@ -189,7 +189,7 @@ impl Fleet {
                 self.crash(self.wardens[2].as_ref().expect("it lives").me);
             }
             (Note::Order(Order::Inspect), 1, 1) => self.agenda.at(self.now(), Event::Blow(Blow::Boot(2))),
-            (Note::Order(Order::Pause | Order::Store | Order::Commit), 1, 1)
+            (Note::Order(Order::Pause | Order::Store(_) | Order::Commit), 1, 1)
                 if self.aim.passes < u64::MAX && has_witness() =>
             {
                 let (one, other) = self.dice.pick(&[(0, 1), (1, 0)]);

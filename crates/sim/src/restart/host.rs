@@ -206,7 +206,12 @@ impl Host for Machinery {
         Ok(())
     }
 
-    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+    fn read_pages(
+        &mut self,
+        pages: &PageMap,
+        earlier: &LocalCheckpoint,
+        _: bool,
+    ) -> Result<Vec<Share>, Failure> {
         let (mut image, mut share) = (self.with(|world, at| world.image_on(at))?, Share::default());
         self.term.fleet().press_reader(self.term.me(), self.attempt);
         for run in runs(pages.pages()) {

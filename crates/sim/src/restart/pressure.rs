@@ -82,7 +82,7 @@ impl Fleet {
 
     /// Once the job has a checkpoint, SIGTERM comes during the next, and no piece arrives until it is resumed.
     pub fn holds_pieces_up(&mut self, note: &Note) -> bool {
-        let is_due = matches!(note, Note::Order(Order::Store)) && self.judge.checked() > 0;
+        let is_due = matches!(note, Note::Order(Order::Store(_))) && self.judge.checked() > 0;
         if is_due && self.pressure.signalled_at.is_none() {
             self.pressure.signalled_at = Some(self.now());
             self.agenda.at(self.now(), Event::Blow(Blow::Strike(Harm::Adjournment, 0, 0)));

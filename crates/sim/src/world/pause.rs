@@ -143,6 +143,7 @@ impl World {
             if phase == Phase::Leaving {
                 memory.written = Default::default();
             } else {
+                worker.close_at_cut(memory);
                 let unsent = worker.resumption(memory).unsent().map(|(page, _)| page).collect();
                 memory.written.prepare(unsent);
             }

@@ -538,7 +538,7 @@ impl Host for Idle {
         Ok(Vec::new())
     }
 
-    fn read_pages(&mut self, _: &PageMap, _: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+    fn read_pages(&mut self, _: &PageMap, _: &LocalCheckpoint, _: bool) -> Result<Vec<Share>, Failure> {
         Ok(Vec::new())
     }
 

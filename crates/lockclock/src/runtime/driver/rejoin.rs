@@ -77,6 +77,7 @@ impl Driver {
             }
             _ => None,
         };
+        self.worker.close_at_cut(&mut self.memory);
         let logic = self.worker.resumption(&self.memory);
         let ranges = self.memory.prepare(logic.unsent().map(|(page, _)| page).collect());
         (Resumption { logic, blocked }, ranges)

@@ -138,6 +138,11 @@ impl Engine {
         self.agent.pages.take_spilled()
     }
 
+    /// The pages that are waiting for their turn to be spilled.
+    pub fn leaving_pages(&self) -> PageMap {
+        self.agent.pages.leaving(&self.cx)
+    }
+
     /// Learns what the machine lacks of memory.
     pub fn handle_shortage(&mut self, shortage: Shortage) {
         if !self.halted && self.startup.is_none() {

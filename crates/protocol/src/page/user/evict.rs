@@ -15,11 +15,12 @@
 
 use super::block::{CachedBlock, Reader};
 use super::state::State::{Offered, Owned};
-use super::{ENTRIES_SHARE, PageUser};
+use super::{ENTRIES_SHARE, Fault, Need, PageUser};
 use crate::WorkerId;
 use crate::context::Context;
+use crate::types::call::Access;
 use crate::types::job::{Lack, Mode};
-use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, Page, PageMap, PageSet, runs};
+use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, PageMap, PageSet, runs};
 use std::collections::{BTreeSet, VecDeque};
 
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
@@ -50,6 +51,8 @@ pub(super) struct Cache {
     /// As in [`Lack`].
     holds: bool,
     window: Option<usize>,
+    /// While workers are throttled: the pages that they may still fill. One grant may overdraw it.
+    credit: Option<isize>,
     /// Whether the machine is within the room that spills take.
     is_tight: bool,
     /// Whether the program is known to have started a thread.
@@ -60,6 +63,11 @@ impl Cache {
     /// A thread is being started. Spreading goes on once none has been between two looks.
     pub fn note_spawn(&mut self) {
         (self.resting, self.has_threads) = (2, true);
+    }
+
+    /// A worker may now fill so many pages that had no memory.
+    pub fn note_filling(&mut self, pages: usize) {
+        self.credit = self.credit.map(|credit| credit - pages as isize);
     }
 
     /// Whether the queue has more than it should. Its newest blocks stay, since workers may still be filling them.
@@ -142,12 +150,14 @@ impl PageUser {
 
     /// The machine would like so much back, whatever it wanted before. Workers that have been held become watchers that may go on.
     pub fn handle_lack(&mut self, lack: Lack, runs_main: bool, cx: &mut Context) {
-        let Lack { wanted, needed, advisable, holds, window } = lack;
+        let Lack { wanted, needed, advisable, holds, window, allowance } = lack;
         self.cache.is_tight = advisable > needed;
         let needed = if runs_main && !self.cache.has_threads { advisable.max(needed) } else { needed };
         (self.cache.shortage, self.cache.dispensable) = (wanted.max(needed), wanted.saturating_sub(needed));
         (self.cache.window, self.cache.resting) = (window, self.cache.resting.saturating_sub(1));
-        if std::mem::replace(&mut self.cache.holds, holds) {
+        let debt = self.cache.credit.unwrap_or(0).min(0);
+        self.cache.credit = allowance.map(|pages| debt + pages as isize);
+        if std::mem::replace(&mut self.cache.holds, holds) || debt < 0 {
             self.in_flight.note_progress();
         }
         self.accounts.find_deaf();
@@ -226,10 +236,11 @@ impl PageUser {
         !self.cache.is_tight && (self.cache.dispensable == 0 || self.cache.is_spreading(cx))
     }
 
-    /// Whether a worker must wait for a page that would take memory, until the warden has made room.
-    pub(super) fn is_held(&self, worker: WorkerId, page: Page) -> bool {
+    /// Whether a worker must wait for a page that would take memory, until the warden has made room or its draft has caught up.
+    pub(super) fn is_held(&self, worker: WorkerId, fault: &Fault) -> bool {
         planted::bug!(FirstTouchesNotHeld => return false);
-        self.cache.holds
+        let (page, is_filling) = (fault.page(), fault.need == Need::Unlocked(Access::Write));
+        (self.cache.holds || is_filling && self.cache.credit.is_some_and(|it| it < 0))
             && worker != WorkerId::CHECKPOINTER
             && self.blocks.get(&page.block()).is_none_or(|it| !it.resident.contains(page))
     }
@@ -309,6 +320,14 @@ impl PageUser {
     /// The job goes on from a checkpoint that has threads.
     pub fn note_threads(&mut self) {
         self.cache.has_threads = true;
+    }
+
+    /// What spreading will send home, whether or not the machine is short.
+    pub fn leaving(&self, cx: &Context) -> PageMap {
+        let mut pages = PageMap::default();
+        let blocks = self.cache.filled.iter().filter(|_| self.cache.is_spreading(cx));
+        pages.add(blocks.filter_map(|block| Some((*block, self.blocks.get(block)?.states[Owned]))));
+        pages
     }
 
     pub fn take_spilled(&mut self) -> PageMap {

@@ -1,35 +1,96 @@
-//! The reading of a draft, while the workers run and their nodes spill.
+//! The cuts of one attempt, and the [rounds](crate::restart::rounds) of drafting between them, while the workers run and their nodes spill.
 //!
-//! A member does not fetch back a page that has been spilled since it was dealt. It leaves that unread, and the next round deals it to its home.
+//! A member does not fetch back a page that has been spilled since it was dealt, nor send one that its node is about to spill. It leaves
+//! that unread, and the round's next *pass* deals it to its home. So the page crosses its link once.
 //!
-//! Why it is safe. Whatever is unread after the last round counts as written, and is read at the cut.
+//! Why it is safe. Whatever is unread after the last pass counts as written at the next cut.
 
 use super::Initiator;
-use crate::restart::cut::{deal_pages, pages_of};
-use crate::restart::{Deal, Driver, Failure, Order};
+use crate::restart::cut::{Occasion, deal_pages, pages_of};
+use crate::restart::rounds::{Cut, Round};
+use crate::restart::{Deal, Draft, Driver, Failure, Manifest, Order, Report, State};
 use lockclock_memory::PageMap;
+use std::time::Duration;
+use tracing::debug;
 
-/// A page is spilled only once, but it may be on its way as it is dealt again.
-const MOST_ROUNDS: usize = 4;
+/// A round ends after so many passes in a row that have read nothing. The last of those waits for no spill.
+const MOST_IDLE_PASSES: usize = 4;
+/// The time between two passes while pages are waiting to be spilled.
+const SPILLING_GAP: Duration = Duration::from_millis(400);
 
 impl<D: Driver> Initiator<'_, D> {
-    /// Gives how many pages have been read, and those that each member has left unread.
-    pub(super) async fn draft(
+    /// Stops the workers at a cut that is to be saved, and deals its pages. If it `may_draft`, they may first run for some time, which
+    /// is added to `drafting`.
+    pub(super) async fn find_last_cut(
         &mut self,
-        mut deals: Vec<Deal>,
         is_last: bool,
-    ) -> Result<(usize, Vec<PageMap>), Failure> {
-        let (all, mut round) = (pages_of(&deals).len(), 1);
+        may_draft: bool,
+        drafting: &mut Duration,
+    ) -> Result<(Manifest, Vec<Report>, Vec<Deal>), Failure> {
+        let (term, copies) = (self.term, self.term.rules().job.copies);
+        let (mut drafted, mut run) = (PageMap::default(), Duration::ZERO);
+        self.rounds.begin();
         loop {
-            let reports = self.ask_in_time(Order::Draft(deals), is_last).await?.map_err(Failure::Obstacle)?;
-            let unread = Vec::from_iter(reports.into_iter().map(|it| it.unread));
-            let drafted = all - unread.iter().map(PageMap::len).sum::<usize>();
-            if drafted == all || round == MOST_ROUNDS || self.term.change(|state| state.run.is_urgent())? {
-                return Ok((drafted, unread));
+            let start = term.now();
+            let (manifest, reports) = self.prepare().await?;
+            let is_first = drafted.is_empty();
+            if is_first {
+                self.compare_rooms(&reports).await?;
+                self.count_machines(&reports);
             }
-            let mut reports = self.ask(Order::Weigh).await?.map_err(Failure::Obstacle)?;
-            reports.iter_mut().zip(unread).for_each(|(report, pages)| report.written = pages);
-            (deals, round) = (deal_pages(&reports, drafted, self.term.rules().job.copies), round + 1);
+            reports.iter().for_each(|it| drafted.remove(it.written.blocks()));
+            let deal = |occasion| deal_pages(&reports, drafted.len(), copies, occasion);
+            let cut = Cut { pause: term.now() - start, run, at_risk: term.now() - self.saved_at };
+            let saved = deal(Occasion::Pause);
+            let may_draft = may_draft && (is_first || !term.change(|state| is_hurried(state, is_last))?);
+            let round = may_draft.then(|| self.rounds.next(&saved, &deal(Occasion::Draft), &reports, cut));
+            let Some(round) = round.flatten() else {
+                debug!(pages = pages_of(&saved).len(), pause = ?cut.pause, "this cut is saved");
+                return Ok((manifest, reports, saved));
+            };
+            let _ = self.ask(Order::Go).await?;
+            let (start, pages) = (term.now(), pages_of(&round.deals));
+            debug!(pages = pages.len(), pause = ?cut.pause, throttles = ?round.throttles.iter().flatten().min(), "a round begins");
+            drafted.add(pages.blocks());
+            let outcome = self.draft(round, drafted.len(), is_last).await;
+            run = term.now() - start;
+            *drafting += run;
+            outcome?;
         }
     }
+
+    /// Has a round's pages read. With those, the attempt has drafted so many in `all`.
+    async fn draft(
+        &mut self,
+        Round { mut deals, throttles }: Round,
+        all: usize,
+        is_last: bool,
+    ) -> Result<(), Failure> {
+        let (term, mut left, mut idle) = (self.term, pages_of(&deals).len(), 0);
+        loop {
+            let draft =
+                Draft { deals, throttles: throttles.clone(), awaits_spills: idle + 1 < MOST_IDLE_PASSES };
+            let reports = self.ask_in_time(Order::Draft(draft), is_last).await?.map_err(Failure::Obstacle)?;
+            self.rounds.note_timings(&reports);
+            let unread = reports.iter().map(|it| it.unread.len()).sum();
+            idle = if std::mem::replace(&mut left, unread) > unread { 0 } else { idle + 1 };
+            let gap = if reports.iter().any(|it| it.awaits_spills) { SPILLING_GAP } else { Duration::ZERO };
+            if left == 0
+                || idle == MOST_IDLE_PASSES
+                || term.watch(gap, |state| is_hurried(state, is_last).then_some(())).await?.is_some()
+            {
+                reports.iter().for_each(|it| self.rounds.note_unread(&it.unread));
+                return Ok(());
+            }
+            self.gather().await?;
+            let mut places = self.ask(Order::Weigh).await?.map_err(Failure::Obstacle)?;
+            places.iter_mut().zip(reports).for_each(|(place, report)| place.written = report.unread);
+            deals = deal_pages(&places, all - left, term.rules().job.copies, Occasion::Draft);
+        }
+    }
+}
+
+/// Whether the job is to stop, or a machine to leave. An attempt that `is_last` has been begun for the latter.
+fn is_hurried(state: &State, is_last: bool) -> bool {
+    if is_last { state.run.is_adjourning() } else { state.run.is_urgent() }
 }

@@ -47,6 +47,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.renew_claim()
     }
 
+    pub(super) fn throttle(&mut self, throttle: Option<u64>) {
+        self.set_claim(Claim { throttle, ..self.concessions.claim });
+    }
+
     fn set_claim(&mut self, claim: Claim) {
         if std::mem::replace(&mut self.concessions.claim, claim) != claim {
             self.host.claim(claim);
