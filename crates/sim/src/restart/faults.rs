@@ -79,7 +79,9 @@ impl Moment {
             Note::Order(Order::Recover) | Note::Heritage(_) => Self::Recovery,
             Note::Order(Order::Launch | Order::Revive) => Self::Launch,
             Note::Order(Order::Pause) => Self::Pause,
-            Note::Order(Order::Halt | Order::Prepare(_) | Order::Save(_) | Order::Go) => Self::Save,
+            Note::Order(Order::Halt | Order::Prepare(_) | Order::Draft(_) | Order::Save(_) | Order::Go) => {
+                Self::Save
+            }
             Note::Order(Order::Compose | Order::Abandon) => Self::Store,
             Note::Order(Order::Store(_) | Order::Finish | Order::Propose(_)) | Note::Piece(_) => Self::Store,
             Note::Order(Order::Commit) => Self::Commit,

@@ -107,6 +107,10 @@ impl Host for Machinery {
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.
     fn room(&self) -> u64 {
+        if self.term.plan.twist == Some(Twist::Rounds) {
+            let (members, turn) = (self.term.incarnation().members.len(), self.attempt.attempt as usize / 3);
+            return if members > 2 && turn % members == self.term.place() { 0 } else { u64::MAX };
+        }
         if self.is_crowded() || self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { u64::MAX }
     }
 

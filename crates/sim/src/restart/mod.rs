@@ -58,6 +58,8 @@ pub enum Twist {
         /// Whether the job has named `restart`.
         is_named: bool,
     },
+    /// Among the usual faults, drafts take several rounds, and one of four machines after another has no room for any of a checkpoint.
+    Rounds,
     /// SIGTERM comes during a checkpoint whose pieces never arrive.
     Stuck,
     /// A commit reaches only the leader, which then crashes before it has told the next incarnation anything.
@@ -256,8 +258,11 @@ pub fn run_under(
     if matches!(twist, Some(Twist::Crowded(_))) {
         (job.machines, job.copies) = (4, 2);
     }
-    if matches!(twist, Some(Twist::Pressed { .. } | Twist::Stuck)) {
+    if matches!(twist, Some(Twist::Pressed { .. } | Twist::Rounds | Twist::Stuck)) {
         (job.machines, job.copies, job.limits.drafted_pages, job.limits.checkpoint_blocks) = (4, 2, 1, 1);
+    }
+    if twist == Some(Twist::Rounds) {
+        (job.racks, job.limits.pages_closed_at_cut) = (Racks::default(), 1);
     }
     if matches!(twist, Some(Twist::AfterReturn(_))) {
         (job.machines, job.copies) = (3, 2);
@@ -273,6 +278,7 @@ pub fn run_under(
         }
         Some(Twist::Unnamed) => Plan { has_data: false, obstacles: 10, ..plan },
         Some(Twist::Pressed { is_named }) => Plan { has_data: plan.has_data && is_named, ..plan },
+        Some(Twist::Rounds) => Plan { has_data: false, ..plan },
         Some(Twist::Stuck) => Plan { has_data: true, obstacles: 0, every: Duration::from_secs(1), ..plan },
         _ => plan,
     };

@@ -17,6 +17,8 @@ pub struct Pressure {
     /// The attempts during which a machine was crowded before it had read its part.
     doomed: BTreeSet<CheckpointId>,
     signalled_at: Option<Duration>,
+    /// Whether the last order was to compose.
+    has_composed: bool,
 }
 
 impl Fleet {
@@ -46,12 +48,24 @@ impl Fleet {
             Note::Order(Order::Pause | Order::Propose(_)) => _ = self.crowd(me, 3),
             _ => {}
         }
+        if let Note::Order(order) = note
+            && self.plan.twist == Some(Twist::Rounds)
+            && self.latest().is_some_and(|it| it.members[0] == me)
+        {
+            let had_composed =
+                std::mem::replace(&mut self.pressure.has_composed, matches!(order, Order::Compose));
+            assert!(
+                !had_composed || !matches!(order, Order::Abandon),
+                "one full machine puts a checkpoint off"
+            );
+        }
     }
 
     /// A note is sent to a member. No share may have been given up that the job counts on.
     pub fn check_shares(&self, note: &Note, to: Peer) {
-        let Some(latest) =
-            self.latest().filter(|_| self.plan.twist == Some(Twist::Pressed { is_named: true }))
+        let Some(latest) = self
+            .latest()
+            .filter(|_| matches!(self.plan.twist, Some(Twist::Pressed { is_named: true } | Twist::Rounds)))
         else {
             return;
         };
@@ -64,7 +78,7 @@ impl Fleet {
                 let has_base = |id| members.iter().any(|it| it.me == to && it.state.has_share(id));
                 assert!(
                     piece.base().is_none_or(has_base),
-                    "a difference is sent to a holder that has shed its base"
+                    "a difference is sent to a holder that has shed its base, or never had that"
                 );
             }
             Note::Order(Order::Pause) => {

@@ -137,6 +137,7 @@ impl World {
 
     /// Adds the pages that a machine's workers may have `written`, and has them begin to count anew.
     pub(crate) fn prepare(&mut self, machine: Machine, written: &mut PageMap) {
+        let most_open = self.job().limits.pages_closed_at_cut;
         for (id, phase) in self.phases_on(machine) {
             let Process { worker, memory, .. } = self.process(id);
             written.add(memory.written.since_checkpoint.blocks());
@@ -144,6 +145,7 @@ impl World {
                 memory.written = Default::default();
             } else {
                 worker.close_at_cut(memory);
+                assert!(memory.written.open.len() < most_open + worker.copies(), "pages stay open at a cut");
                 let unsent = worker.resumption(memory).unsent().map(|(page, _)| page).collect();
                 memory.written.prepare(unsent);
             }

@@ -24,6 +24,21 @@ fn hoarders(t: Thread, rest: Duration) -> Task {
     pair(t, fill(0), fill(1))
 }
 
+/// Each thread keeps writing new pages and some of its older ones, which it may clear, with no call in between.
+fn rewriters(t: Thread) -> Task {
+    let fill = |own: u64| {
+        async move |t: &Thread, round: u64| {
+            for step in 0..12 {
+                let (newest, older) = (12 * round + step, (7 * step + round) % (12 * round + step + 1));
+                t.set(word(2048 * own + 8 * newest), 1 + round).await;
+                t.set(word(2048 * own + 8 * older), step % 3).await;
+                t.compute(Duration::from_millis(1 << (step % 6))).await;
+            }
+        }
+    };
+    pair(t, fill(0), fill(1))
+}
+
 fn run(seeds: u64, twist: Twist, program: fn(Thread) -> Task) -> Tally {
     (0..seeds).map(|seed| run_twisted(seed, Some(twist), program)).fold(Tally::default(), |a, b| a + b)
 }
@@ -41,6 +56,12 @@ pub fn a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies() {
 #[test]
 pub fn or_its_checkpoint_if_the_job_has_named_no_mode() {
     run_pressed(false);
+}
+
+#[test]
+pub fn pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off() {
+    let tally = run(100, Twist::Rounds, rewriters);
+    assert!(tally.finished > 0 && tally.restarts > 0 && tally.checkpoints > 0);
 }
 
 #[test]
