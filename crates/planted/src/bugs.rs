@@ -492,6 +492,14 @@ pub enum Bug {
     NewHolderSentDifference,
     /// After the commit, a share's old holder is taken to have it.
     MovedHolderForgotten,
+    /// A node goes on spreading what `main` has filled while a cut finds out where the pages are.
+    SpreadsDuringPause,
+    /// The pages that a draft is waiting for are spilled after those that are saved already.
+    AwaitedSpillsGoLast,
+    /// A node spills to a home that has said that it is short, though others have room.
+    SpillsToShortHome,
+    /// A model that cannot fit is spread only once it has filled `main`'s machine.
+    OverfillUnforeseen,
     /// A job that has had SIGTERM sends its checkpoint for as long as that takes.
     LastCheckpointHasNoDeadline,
     /// A crowded holder gives up a share of which the runner has no copy.

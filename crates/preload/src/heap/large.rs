@@ -38,6 +38,11 @@ fn pages(bytes: &Range<usize>) -> Range<Page> {
     Address(bytes.start as u64).page()..Address(bytes.end.next_multiple_of(PAGE_SIZE) as u64).page()
 }
 
+/// Tells the node of a vast block that the program is being given.
+pub fn announce(bytes: &Range<usize>) {
+    runtime::call(Call::Allocated(pages(bytes))).expect("any program may say so");
+}
+
 /// Makes the pages of these bytes zeroes everywhere.
 pub fn discard(bytes: &[Range<usize>]) {
     discard_pages(bytes.iter().map(pages).collect());

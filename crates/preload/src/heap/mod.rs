@@ -80,6 +80,9 @@ pub fn is_mallocs(address: usize) -> bool {
 
 fn prepare((block, contents): (usize, Contents), size: usize, zeroed: bool) -> usize {
     runtime::note_allocation(block..block + size);
+    if size > class::LARGEST {
+        large::announce(&(block..block + size));
+    }
     if zeroed && contents != Contents::Zeroes {
         if size > FILLED_BYTES {
             large::discard(std::slice::from_ref(&(block..block + size)));

@@ -3,7 +3,7 @@
 //! | Free | What happens |
 //! |---|---|
 //! | under a quarter | Nodes give up their copies of pages, to leave room for checkpoints. That costs no other machine anything |
-//! | under a sixteenth | The warden takes no more, and nodes spill what the program could not keep here anyway |
+//! | under a sixteenth | The warden takes no more, and nodes spill what the program could not keep here anyway, to machines that have more |
 //! | under a twentieth | The machine is *crowded*: first touches wait, while the warden gives up all that it can |
 //! | under a thirty-second | The job ends, once the warden has nothing left to give up |
 //!
@@ -47,6 +47,8 @@ pub struct Claim {
     pub yields_first: bool,
     /// The most bytes that a node's workers are to fill in a second, so that a draft can catch up with them.
     pub throttle: Option<u64>,
+    /// Whether the workers stand still for a cut. A page that is spilled then would have to be fetched back while they do.
+    pub is_cutting: bool,
 }
 
 impl Claim {
@@ -130,12 +132,27 @@ impl Ledger {
         let for_spills = (self.margin() - self.fatal()).saturating_sub(SPILLING_BUFFERS);
         let window = Some(pages(LEAST_WINDOW.max(for_spills / SPILLING_FACTOR), 0));
         let programs = self.free.saturating_add(self.yielded_first(claim));
-        let may_spill = claim.may_spill;
+        let may_spill = claim.may_spill && !claim.is_cutting;
         planted::bug!(SpillsForCheckpoints => let may_spill = true);
         let needed = if may_spill { wanted } else { pages(self.margin(), programs) };
         let early = (self.fatal() + SPILLING_HEADROOM).min(self.size / CHECKPOINTS_SHARE);
         let advisable = needed.max(pages(self.keep_free.unwrap_or(early), programs));
-        Lack { wanted, needed, advisable, holds, window, allowance: None }
+        let deficit = if self.keep_free.is_none() { pages(self.margin(), programs) } else { 0 };
+        let is_dire = self.keep_free.is_some() || self.free < self.margin().midpoint(self.fatal());
+        let (size, spare, rests) = (pages(self.size, 0), pages(programs, self.margin()), claim.is_cutting);
+        Lack {
+            wanted,
+            needed,
+            advisable,
+            holds,
+            window,
+            allowance: None,
+            rests,
+            deficit,
+            is_dire,
+            size,
+            spare,
+        }
     }
 }
 

@@ -27,6 +27,8 @@ pub enum Chore {
     Locate,
     /// Say which pages have been spilled.
     TakeSpilled,
+    /// Of those that are to be spilled, send these first.
+    Expedite(PageMap),
     /// Start a checkpoint's threads.
     Reinstate(Roster),
 }
@@ -88,6 +90,7 @@ impl Chores {
             Chore::TakeSpilled => {
                 return Some(Findings { spilled: node.engine_mut().take_spilled(), ..Findings::default() });
             }
+            Chore::Expedite(pages) => node.engine_mut().expedite(&pages),
             Chore::Reinstate(roster) => node.engine_mut().reinstate(roster),
         }
         self.advance(node, now)

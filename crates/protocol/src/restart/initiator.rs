@@ -91,8 +91,8 @@ struct Initiator<'a, D> {
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
-    /// How long the workers stood still for the last attempt.
-    last_pause: Duration,
+    /// How long the workers stood still for the last attempt, and for the one before.
+    pauses: [Duration; 2],
     /// How many machines the job's checkpoints need, as far as that attempt could tell.
     machines_needed: u64,
     /// Whether output waits in the manifest for a new head.
@@ -119,7 +119,7 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
-        last_pause: Duration::ZERO,
+        pauses: [MOST_AT_RISK / LEAST_RUN_PER_PAUSE / 2; 2],
         machines_needed: 0,
         awaits_reader: false,
         allows_spills: false,
@@ -439,7 +439,7 @@ impl<D: Driver> Initiator<'_, D> {
             let is_whole = self.attempt(false).await?.is_ok();
             // Sending goes on beside the program, but one that needs the network itself then hardly moves.
             let cost = term.now() - start;
-            let longest = longest_run(cost, self.last_pause, is_whole);
+            let longest = longest_run(cost, self.usual_pause(), is_whole);
             self.early.charge(term.now(), cost, is_whole, longest);
             if !is_whole {
                 self.bound_output().await?;
@@ -453,6 +453,11 @@ impl<D: Driver> Initiator<'_, D> {
                 }
             };
         }
+    }
+
+    /// What the next is expected to be. One long pause, as for a starved machine, must not put many minutes at risk.
+    fn usual_pause(&self) -> Duration {
+        self.pauses[0].min(self.pauses[1])
     }
 
     /// Tries for a while, since what is in the way may soon be gone, as a child is. Then ends the job.
@@ -721,8 +726,8 @@ impl<D: Driver> Initiator<'_, D> {
         if !is_last {
             let _ = self.ask(Order::Go).await?;
         }
-        self.last_pause = self.term.now() - start - drafting;
-        let ((manifest, output), pause, saved_at) = (cut?, self.last_pause, self.term.now());
+        self.pauses = [self.term.now() - start - drafting, self.pauses[0]];
+        let ((manifest, output), pause, saved_at) = (cut?, self.pauses[0], self.term.now());
         let manifest = self.store(manifest, pause, is_last).await?;
         self.saved_at = saved_at;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;

@@ -95,7 +95,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Launch => self.launch(&mut report).await,
             Order::Revive => self.host.revive().await,
-            Order::Go => Ok(self.host.go()?),
+            Order::Go => {
+                self.restrain(None, false);
+                Ok(self.host.go()?)
+            }
             Order::Weigh => self.locate(&mut report).await,
             Order::Pace => Ok(self.term.change(|state| report.pace = state.run.pace)?),
             Order::Probe => self.host.check_childless(),
@@ -313,7 +316,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn pause(&mut self, report: &mut Report) -> Result<(), Failure> {
-        self.throttle(None);
+        self.restrain(None, true);
         report.census = self.host.pause().await?;
         let findings = self.host.do_chore(Which::All, Chore::ReadRoster).await?;
         report.census.roster = findings.into_iter().find_map(|it| it.roster);
@@ -468,7 +471,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     fn end_attempt(&mut self) -> Result<(), Over> {
-        self.throttle(None);
+        self.restrain(None, false);
         self.term.change(|state| state.run.interruptions.attempt = None)?;
         self.renew_claim()
     }

@@ -18,8 +18,8 @@ const LEAST_DRAFT: Duration = Duration::from_millis(333);
 const UNTIMED_LINK: u32 = 16;
 /// It is timed by no less than one part in so many of those pages.
 const SAMPLE_SHARE: usize = 16;
-/// A pause of this length is not worth another round. Nor is one of so many times what the cut itself has taken.
-const SHORT_PAUSE: Duration = Duration::from_secs(1);
+/// A pause of this length is not worth another round: the slowest of many machines takes several times as long. Nor is one of so many times what the cut itself has taken.
+const SHORT_PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_PER_CUT: u32 = 2;
 /// The last cut is saved however long that takes.
 const MOST_ROUNDS: usize = 10;
@@ -222,7 +222,7 @@ mod tests {
         let (mut rounds, cut) = (rounds(), Cut::default());
         assert_eq!(plan(&mut rounds, 0..4000, 0, cut), Some((4000, None)));
         assert_eq!(plan(&mut rounds, 4000..5000, 0, cut), Some((1000, None)));
-        assert_eq!(plan(&mut rounds, 5000..5100, 0, cut), None);
+        assert_eq!(plan(&mut rounds, 5000..5080, 0, cut), None);
     }
 
     #[test]
@@ -235,7 +235,7 @@ mod tests {
             ..Report::default()
         }]);
         assert!(plan(&mut rounds, 20..80, 1, cut).is_some());
-        assert!(plan(&mut rounds, 80..120, 1, cut).is_none());
+        assert!(plan(&mut rounds, 80..100, 1, cut).is_none());
     }
 
     #[test]

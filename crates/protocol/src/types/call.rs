@@ -125,6 +125,8 @@ pub enum Call {
     SaveOuter(LockId),
     /// These pages are about to be used, so the node should fetch them all at once. It does not wait for them.
     Foresee(PageMap),
+    /// The program has been given these pages as one vast block. If it fills them, they may not fit into its machine.
+    Allocated(Range<Page>),
     /// Answered by [`Answer::Alive`], without a message between nodes.
     Alive(WorkerId),
     /// A question for the job's registry. Barriers, spawns and leaving publish first.

@@ -88,6 +88,16 @@ pub struct Lack {
     pub window: Option<usize>,
     /// If workers are [throttled](crate::restart::Claim::throttle): the pages that the time since the last look lets them fill.
     pub allowance: Option<usize>,
+    /// Whether only what is needed may be spilled, since a checkpoint is finding out where the pages are.
+    pub rests: bool,
+    /// The pages by which the program is within the machine's margin. Unless that many can be freed at once, others are told to spill nothing here.
+    pub deficit: usize,
+    /// Whether it is so far within that it must spill even to those who have said so.
+    pub is_dire: bool,
+    /// All the machine's pages, and those that could be had before any is needed back.
+    pub size: usize,
+    /// See `size`.
+    pub spare: usize,
 }
 
 impl Job {

@@ -136,6 +136,8 @@ pub enum Message {
     Reading(u64),
     /// How often that node's threads have had news from outside, ahead of any other message if the sender knows of more than before.
     News(NodeId, u64),
+    /// Whether the sender's machine is short of memory, so that pages are better spilled to other homes.
+    Short(bool),
 }
 
 /// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.
@@ -289,6 +291,7 @@ impl Message {
                 | Self::Interrupt(..)
                 | Self::Interrupted(_)
                 | Self::Reservation(_)
+                | Self::Short(_)
                 | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))
                 | Self::PageHome(_, ToPageHome::Noticed { .. })

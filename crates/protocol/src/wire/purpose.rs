@@ -58,7 +58,9 @@ impl Message {
             Self::WriteBack(..) | Self::Done(_) | Self::Interrupt(..) | Self::Interrupted(_) => {
                 Purpose::Publications
             }
-            Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
+            Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) | Self::Short(_) => {
+                Purpose::Publications
+            }
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(..) => Purpose::Conditions,
             Self::Copy(

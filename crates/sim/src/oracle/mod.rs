@@ -463,7 +463,10 @@ impl Oracle {
             (Call::Signal { .. }, Ok(Answer::Done)) => {}
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::UnlockOwn(_), Ok(Answer::Done)) => self.confirm(id),
-            (Call::Stay | Call::Foresee(_) | Call::LeaveToOuter { .. }, Ok(Answer::Done)) => {}
+            (
+                Call::Stay | Call::Foresee(_) | Call::Allocated(_) | Call::LeaveToOuter { .. },
+                Ok(Answer::Done),
+            ) => {}
             (Call::Discard(pages), Ok(Answer::Done)) => self.discard(id, pages),
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),

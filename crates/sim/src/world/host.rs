@@ -6,6 +6,7 @@ use crate::{Dice, trace};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::job::{Lack, Shortage};
 use lockclock_protocol::node::{self, Node, Transmit};
+use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use std::time::Duration;
@@ -100,6 +101,13 @@ impl World {
     /// The same in full.
     pub fn lack(&mut self, slot: Slot, lack: Lack) {
         self.input(slot, |node, now| node.handle_shortage(Shortage::Pages(lack), now));
+    }
+
+    /// Has a node do a chore for which it needs no other.
+    pub fn do_local_chore(&mut self, slot: Slot, chore: Chore) -> Findings {
+        let mut findings = None;
+        self.input(slot, |node, now| findings = Chores::default().begin(chore, node, now));
+        findings.expect("it is done at once")
     }
 
     pub(super) fn timeout(&mut self, slot: Slot) {

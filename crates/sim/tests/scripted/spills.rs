@@ -2,11 +2,12 @@
 
 use crate::spawns::create;
 use crate::story::{Story, after};
-use lockclock_memory::Address;
+use lockclock_memory::{Address, Block, Page};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{Consistency, Lack, Mode, OnFailure, Regime, SHARED_BASE};
-use lockclock_protocol::restart::{Claim, Ledger};
+use lockclock_protocol::restart::{Chore, Claim, Ledger};
 use lockclock_protocol::{LockId, Machine, Slot};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Worker 2 stores a word to a page with these homes, and then its machine runs short.
@@ -228,4 +229,92 @@ fn a_model_that_has_overfilled_mains_machine_is_spread_over_its_homes() {
 fn but_not_for_a_slight_shortage() {
     let (spilled, _) = spilled_of_a_model(400);
     assert!((1..500).contains(&spilled), "{spilled}");
+}
+
+/// The blocks of a model, of which each has one page written.
+const MODEL_BLOCKS: u64 = 64;
+
+/// Four machines, of which the first runs `main` and spills one block at a time.
+fn lone_main() -> Story {
+    Story::with(4, 1, |setup| {
+        (setup.job.mode, setup.job.regime, setup.job.copies) = (Mode::Threads, Regime::RunAhead, 1);
+        (setup.job.limits.unspilled_blocks, setup.job.limits.spilling_pages) = (0, 2);
+    })
+}
+
+fn model_block(index: u64) -> Block {
+    after(SHARED_BASE, index << 18).page().block()
+}
+
+fn fill(story: &mut Story, blocks: Range<u64>) {
+    blocks.for_each(|index| story.sets(0, model_block(index).start().start(), index + 1));
+    story.settle();
+}
+
+fn look(story: &mut Story, slot: u16, lack: Lack) {
+    story.world.lack(Slot(slot), lack);
+    story.settle();
+}
+
+fn is_homed_at(story: &Story, block: Block, node: u16) -> bool {
+    story.chain_of(story.view().shard_of_block(block)) == [node]
+}
+
+/// The blocks that `main`'s node has spilled since the last time.
+fn take_spilled(story: &mut Story) -> Vec<Block> {
+    story.world.do_local_chore(Slot(0), Chore::TakeSpilled).spilled.blocks().map(|it| it.0).collect()
+}
+
+/// `main` is given so many pages, on a machine of 128 that has 1,000,000 to spare, and fills some. Gives how many blocks are spread.
+fn spread_of_an_allocation(pages: u64) -> usize {
+    let (mut story, first) = (lone_main(), SHARED_BASE.page());
+    story.does(0, async move |t| t.just(Call::Allocated(first..Page(first.0 + pages))).await);
+    fill(&mut story, 0..MODEL_BLOCKS);
+    look(&mut story, 0, Lack { size: 128, spare: 1_000_000, ..Lack::default() });
+    take_spilled(&mut story).len()
+}
+
+#[test]
+pub fn a_model_that_cannot_fit_is_spread_while_its_machine_still_has_room() {
+    assert!(spread_of_an_allocation(2_000_000) > 0, "the link lies idle");
+    assert_eq!(spread_of_an_allocation(900_000), 0);
+}
+
+#[test]
+pub fn spreading_rests_during_a_cut_and_then_sends_first_what_the_draft_awaits() {
+    let (mut story, short) = (lone_main(), Lack { wanted: 10_000, needed: 10_000, ..Lack::default() });
+    fill(&mut story, 0..MODEL_BLOCKS);
+    look(&mut story, 0, short);
+    look(&mut story, 0, Lack::default());
+    fill(&mut story, MODEL_BLOCKS..2 * MODEL_BLOCKS);
+    take_spilled(&mut story);
+    look(&mut story, 0, Lack { needed: 0, rests: true, ..short });
+    assert_eq!(take_spilled(&mut story), [], "pages move during a cut");
+    let leaving = story.world.do_local_chore(Slot(0), Chore::Locate).leaving;
+    let last = leaving.pages().last().expect("some are waiting");
+    story.world.do_local_chore(Slot(0), Chore::Expedite([last].into_iter().collect()));
+    story.world.lack(Slot(0), Lack::default());
+    assert_eq!(take_spilled(&mut story), [last.block()], "what the draft awaits does not go first");
+}
+
+#[test]
+pub fn a_home_that_is_short_is_spared_until_the_job_would_end() {
+    let (mut story, short) = (lone_main(), Lack { wanted: 10_000, needed: 10_000, ..Lack::default() });
+    let spilled_to = |story: &mut Story| {
+        let blocks = take_spilled(story);
+        [1, 2].map(|node| blocks.iter().filter(|&&it| is_homed_at(story, it, node)).count())
+    };
+    look(&mut story, 1, Lack { deficit: 1, ..Lack::default() });
+    fill(&mut story, 0..MODEL_BLOCKS);
+    look(&mut story, 0, short);
+    let [to_short, to_roomy] = spilled_to(&mut story);
+    assert!(to_short <= 2 && to_roomy > 8, "{to_short} blocks are spilled to a short home");
+    look(&mut story, 0, Lack { is_dire: true, ..short });
+    assert!(spilled_to(&mut story)[0] > 8);
+    fill(&mut story, MODEL_BLOCKS..2 * MODEL_BLOCKS);
+    look(&mut story, 0, short);
+    assert_eq!(spilled_to(&mut story)[0], 0);
+    look(&mut story, 1, Lack::default());
+    look(&mut story, 0, short);
+    assert!(spilled_to(&mut story)[0] > 8);
 }

@@ -165,6 +165,10 @@ impl Agent {
                 let pages = self.pages.take_back(worker, false, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
+            Request::Allocated(pages) => {
+                self.pages.note_allocation(pages);
+                self.reply(worker, Ok(Answer::Done), Done::default(), cx);
+            }
             Request::Refresh | Request::Sit => {
                 if let Request::Sit = request {
                     self.owe_round(worker);

@@ -143,6 +143,11 @@ impl Engine {
         self.agent.pages.leaving(&self.cx)
     }
 
+    /// Has these go first among them.
+    pub fn expedite(&mut self, pages: &PageMap) {
+        self.agent.pages.expedite(pages);
+    }
+
     /// Learns what the machine lacks of memory.
     pub fn handle_shortage(&mut self, shortage: Shortage) {
         if !self.halted && self.startup.is_none() {
@@ -435,7 +440,11 @@ impl Engine {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)
             }
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
+            Message::Short(is_short) => agent.pages.handle_short(from, is_short),
             message => {
+                if let Message::PageHome(_, crate::wire::ToPageHome::Surrender(..)) = message {
+                    agent.pages.note_surrender(from, cx);
+                }
                 if let Some(message) = home.handle_message(from, message, cx) {
                     agent.handle_message(from, message, home, cx);
                 }

@@ -7,6 +7,7 @@
 //!
 //! Once `main` has had much spilled, the rest of what it has filled follows at leisure, though the machine is no longer short. That
 //! *spreads* it over the homes, or all threads would queue for it here, and this machine would have no room for its own.
+//! It begins sooner if that can be [foreseen](super::overfill).
 //!
 //! What the machine only *wants*, as room for checkpoints, is not spilled, unless spreading would send it anyway.
 //!
@@ -14,14 +15,17 @@
 //! memory reads as zeroes, and one is found to be so and freed in one step, while no worker can store to it.
 
 use super::block::{CachedBlock, Reader};
+use super::overfill::Overfill;
+use super::spills::Spills;
 use super::state::State::{Offered, Owned};
 use super::{ENTRIES_SHARE, Fault, Need, PageUser};
-use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::types::job::{Lack, Mode};
-use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, PageMap, PageSet, runs};
-use std::collections::{BTreeSet, VecDeque};
+use crate::{NodeId, WorkerId};
+use lockclock_memory::{Block, Clock, Image, PAGE_SIZE, Page, PageMap, PageSet, runs};
+use std::collections::VecDeque;
+use std::ops::Range;
 
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
 const SPARE_SHARE: u64 = 4;
@@ -34,10 +38,9 @@ const SPREADING_FACTOR: usize = 8;
 pub(super) struct Cache {
     /// The blocks that have had memory since they were last evicted, in the order that eviction visits them.
     queue: VecDeque<Block>,
-    /// The evicted blocks of which only a spill can free the rest.
-    owning: BTreeSet<Block>,
-    /// Those of them that only `main` has used here, and how many pages of such blocks have been spilled.
-    filled: BTreeSet<Block>,
+    spills: Spills,
+    overfill: Overfill,
+    /// How many pages have been spilled of blocks that only `main` has used here.
     spilled: usize,
     /// The pages of any block that have been spilled since a checkpoint last asked.
     departed: PageMap,
@@ -48,8 +51,12 @@ pub(super) struct Cache {
     shortage: usize,
     /// So many of those it can do without.
     dispensable: usize,
+    /// The pages that have been freed without a spill, since the machine last looked at its memory.
+    shed: usize,
     /// As in [`Lack`].
     holds: bool,
+    rests: bool,
+    is_dire: bool,
     window: Option<usize>,
     /// While workers are throttled: the pages that they may still fill. One grant may overdraw it.
     credit: Option<isize>,
@@ -66,7 +73,8 @@ impl Cache {
     }
 
     /// A worker may now fill so many pages that had no memory.
-    pub fn note_filling(&mut self, pages: usize) {
+    pub fn note_filling(&mut self, block: Block, pages: usize) {
+        self.overfill.note_filling(block, pages);
         self.credit = self.credit.map(|credit| credit - pages as isize);
     }
 
@@ -94,14 +102,18 @@ impl Cache {
         self.shortage.saturating_sub(self.dispensable)
     }
 
-    /// The next block to spill at the link's full pace.
-    fn next_to_spill(&mut self, cx: &Context) -> Option<Block> {
+    /// Whether what `main` has filled may be spilled now, though that is not needed.
+    fn may_spread(&self, cx: &Context) -> bool {
+        planted::bug!(SpreadsDuringPause => return self.is_spreading(cx));
+        self.is_spreading(cx) && !self.rests
+    }
+
+    /// The next block to spill at the link's full pace, and whether `main` has filled it.
+    fn next_to_spill(&mut self, cx: &Context) -> Option<(Block, bool)> {
         if self.needed() > 0 {
-            return self.owning.pop_first();
+            return self.spills.take_any(self.is_dire, cx);
         }
-        let block = *self.filled.first().filter(|_| self.shortage > 0 && self.is_spreading(cx))?;
-        self.owning.remove(&block);
-        Some(block)
+        (self.shortage > 0 && self.may_spread(cx)).then(|| self.spills.take_filled(cx))?
     }
 
     /// Whether it is of no use to evict a block now, since only a spill would free it. Its workers would just fault on it again.
@@ -150,9 +162,16 @@ impl PageUser {
 
     /// The machine would like so much back, whatever it wanted before. Workers that have been held become watchers that may go on.
     pub fn handle_lack(&mut self, lack: Lack, runs_main: bool, cx: &mut Context) {
-        let Lack { wanted, needed, advisable, holds, window, allowance } = lack;
-        self.cache.is_tight = advisable > needed;
-        let needed = if runs_main && !self.cache.has_threads { advisable.max(needed) } else { needed };
+        let Lack { mut wanted, needed, advisable, holds, window, allowance, .. } = lack;
+        (self.cache.is_tight, self.cache.rests, self.cache.is_dire) =
+            (advisable > needed, lack.rests, lack.is_dire);
+        let is_alone = runs_main && !self.cache.has_threads;
+        let needed = if is_alone { advisable.max(needed) } else { needed };
+        if is_alone && self.cache.overfill.look(lack.size, lack.spare) {
+            self.cache.spilled = self.cache.spilled.max(SPREADING_FACTOR * cx.job.limits.spilling_pages);
+            // With a whole window to spill, faults would wait.
+            wanted = wanted.max(self.cache.window(cx) - 1);
+        }
         (self.cache.shortage, self.cache.dispensable) = (wanted.max(needed), wanted.saturating_sub(needed));
         (self.cache.window, self.cache.resting) = (window, self.cache.resting.saturating_sub(1));
         let debt = self.cache.credit.unwrap_or(0).min(0);
@@ -161,7 +180,29 @@ impl PageUser {
             self.in_flight.note_progress();
         }
         self.accounts.find_deaf();
+        self.cache.shed = 0;
         self.make_room(cx);
+        self.cache.spills.note_shortness(self.cache.shed < lack.deficit, cx);
+    }
+
+    /// A worker has been given so much memory at once that it may not fit.
+    pub fn note_allocation(&mut self, pages: Range<Page>) {
+        self.cache.overfill.note_allocation(pages);
+    }
+
+    /// A draft is waiting for these pages to be spilled.
+    pub fn expedite(&mut self, pages: &PageMap) {
+        self.cache.spills.expedite(pages.blocks().map(|it| it.0));
+    }
+
+    /// That node has given pages up to a home here.
+    pub fn note_surrender(&mut self, from: NodeId, cx: &mut Context) {
+        self.cache.spills.note_surrender(from, cx);
+    }
+
+    /// That node says whether its machine is short.
+    pub fn handle_short(&mut self, from: NodeId, is_short: bool) {
+        self.cache.spills.handle_short(from, is_short);
     }
 
     /// Frees what is wanted, or all that can be. A fault that is being served could lose the page that has come for it.
@@ -189,23 +230,22 @@ impl PageUser {
                 // These bytes take more memory on their way than they did here, so they count from now on.
                 self.capture(block, written, cx);
                 self.send_unpublished(block, cx);
-                self.evict(block, cx);
+                self.cache.shed += self.evict(block, cx);
                 cx.counters.blocks_evicted += 1;
             }
         }
         while !self.is_link_full(cx)
-            && let Some(block) = self.cache.next_to_spill(cx)
+            && let Some((block, is_filled)) = self.cache.next_to_spill(cx)
         {
-            self.spill(block, cx);
+            self.spill(block, is_filled, cx);
         }
         let window = cx.job.limits.spilling_pages;
-        while self.cache.is_spreading(cx)
+        while self.cache.may_spread(cx)
             && self.cache.resting == 0
             && self.in_flight.pages() <= window / SPREADING_FACTOR
-            && let Some(&block) = self.cache.filled.first()
+            && let Some((block, is_filled)) = self.cache.spills.take_filled(cx)
         {
-            self.cache.owning.remove(&block);
-            self.spill(block, cx);
+            self.spill(block, is_filled, cx);
         }
         // What cannot be had now is not looked for until the machine asks again.
         if skipped > 0 && self.cache.is_overfull(cx) && self.to_spill(cx) == 0 {
@@ -216,8 +256,8 @@ impl PageUser {
     /// The pages that spills are still to free.
     fn to_spill(&self, cx: &Context) -> usize {
         match &self.cache {
-            cache if cache.is_spreading(cx) && !cache.filled.is_empty() => cache.shortage,
-            cache if !cache.owning.is_empty() => cache.needed(),
+            cache if cache.may_spread(cx) && !cache.spills.filled().is_empty() => cache.shortage,
+            cache if cache.spills.has_any(cache.is_dire) => cache.needed(),
             _ => 0,
         }
     }
@@ -257,7 +297,8 @@ impl PageUser {
     }
 
     /// Takes a block that has left the queue. What locks showed must stay readable, so their bytes leave gaps.
-    fn evict(&mut self, block: Block, cx: &mut Context) {
+    /// Gives how many pages that frees.
+    fn evict(&mut self, block: Block, cx: &mut Context) -> usize {
         let cached = self.blocks.entry(block).or_default();
         self.cache.charge -= std::mem::take(&mut cached.charge);
         (cached.is_queued, cached.has_data) = (false, false);
@@ -284,24 +325,21 @@ impl PageUser {
             // Memory is made ready ahead of a worker, also for pages that then turn out to be blank.
             cached.resident = PageSet::ALL;
         } else if !cold.is_empty() && !is_home_here(block, cx) {
-            self.cache.owning.insert(block);
+            self.cache.spills.add(block, is_short && cached.is_mains(cx));
             if is_short {
                 // They can then go whenever their turn comes, though their workers sleep.
                 self.accounts.withdraw(block, cached, cold);
-                if cached.is_mains(cx) {
-                    self.cache.filled.insert(block);
-                }
             }
         }
         self.cache.shortage = self.cache.shortage.saturating_sub(freed.len());
         self.invalidate(block, PageSet::ALL);
         self.free_zeroes(block, cx);
         self.tidy(block, cx);
+        freed.len()
     }
 
     /// Sends home what an evicted block still has, unless it would only move to a copy of its home on this machine.
-    fn spill(&mut self, block: Block, cx: &mut Context) {
-        let is_filled = self.cache.filled.remove(&block);
+    fn spill(&mut self, block: Block, is_filled: bool, cx: &mut Context) {
         let Some(cached) = self.blocks.get(&block).filter(|it| !it.is_queued && !is_home_here(block, cx))
         else {
             return;
@@ -325,7 +363,7 @@ impl PageUser {
     /// What spreading will send home, whether or not the machine is short.
     pub fn leaving(&self, cx: &Context) -> PageMap {
         let mut pages = PageMap::default();
-        let blocks = self.cache.filled.iter().filter(|_| self.cache.is_spreading(cx));
+        let blocks = self.cache.spills.filled().iter().filter(|_| self.cache.is_spreading(cx));
         pages.add(blocks.filter_map(|block| Some((*block, self.blocks.get(block)?.states[Owned]))));
         pages
     }

@@ -92,7 +92,7 @@ impl<D: Driver> Initiator<'_, D> {
                 }
             };
             let cost = term.now() - start;
-            let longest = longest_run(cost, self.last_pause, is_whole);
+            let longest = longest_run(cost, self.usual_pause(), is_whole);
             self.early.charge(term.now(), cost, is_whole, longest);
             if is_whole {
                 self.early.count += 1;

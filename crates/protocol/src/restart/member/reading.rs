@@ -22,21 +22,19 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     /// after all, and all the rest once it is hastened.
     pub(super) async fn draft(&mut self, draft: &Draft, report: &mut Report) -> Result<(), Failure> {
         let (term, place, dealt) = (self.term, self.term.place(), pages_of(&draft.deals));
-        self.throttle(draft.throttles[place]);
+        self.restrain(draft.throttles[place], false);
         self.drafted.add(self.written.blocks().map(|(block, pages)| (block, pages & dealt.of(block))));
         self.written.remove(dealt.blocks());
         planted::bug!(EarlierRoundKept => let dealt = { self.dealt.add(dealt.blocks()); PageMap::default() });
         self.supersede(&dealt);
+        let mut deal = draft.deals[place].clone();
+        if draft.awaits_spills {
+            self.leave_to_spills(&mut deal, report).await?;
+        }
         let (start, mut has_room) = (term.now(), true);
-        for (saver, mut batch) in self.batches(&draft.deals[place]) {
-            let is_hastened = self.is_hastened()?;
-            if draft.awaits_spills {
-                let leaving = Vec::from_iter(batch.extract_if(.., |it| !self.leaving.of(it.0).is_empty()));
-                report.awaits_spills |= !leaving.is_empty();
-                report.unread.add(leaving);
-            }
-            let is_kept = saver == place;
-            if !is_hastened && !batch.is_empty() {
+        for (saver, mut batch) in self.batches(&deal) {
+            let (is_hastened, is_kept) = (self.is_hastened()?, saver == place);
+            if !is_hastened {
                 has_room =
                     has_room && (!is_kept || self.host.afford((pages_in(&batch) * PAGE_SIZE) as u64).is_ok());
                 self.note_spills().await?;
@@ -52,6 +50,20 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         report.timings.passed.time = term.now() - start - report.timings.kept.time;
         planted::bug!(UnreadDraftForgotten => return Ok(()));
         self.written.add(report.unread.blocks());
+        Ok(())
+    }
+
+    /// Takes the blocks out of a deal that its nodes are going to spill, and has those go first.
+    async fn leave_to_spills(&mut self, deal: &mut Deal, report: &mut Report) -> Result<(), Failure> {
+        for pages in deal.values_mut() {
+            let leaving = Vec::from_iter(pages.blocks().filter(|it| !self.leaving.of(it.0).is_empty()));
+            pages.remove(leaving.iter().copied());
+            report.unread.add(leaving);
+        }
+        report.awaits_spills = !report.unread.is_empty();
+        if report.awaits_spills {
+            self.host.do_chore(Which::All, Chore::Expedite(report.unread.clone())).await?;
+        }
         Ok(())
     }
 

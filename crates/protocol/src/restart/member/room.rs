@@ -47,8 +47,9 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.renew_claim()
     }
 
-    pub(super) fn throttle(&mut self, throttle: Option<u64>) {
-        self.set_claim(Claim { throttle, ..self.concessions.claim });
+    /// Tells the nodes what the attempt asks of them now.
+    pub(super) fn restrain(&mut self, throttle: Option<u64>, is_cutting: bool) {
+        self.set_claim(Claim { throttle, is_cutting, ..self.concessions.claim });
     }
 
     fn set_claim(&mut self, claim: Claim) {
