@@ -1559,6 +1559,26 @@ fn a_model_is_read_while_its_threads_run_and_change_it() {
     }
 }
 
+#[test]
+fn snapshots_that_are_overwritten_between_the_rounds_of_a_draft_are_saved_again() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/snapshots.c", &[]);
+    let job = sandbox.shell(&format!(
+        "LOCKCLOCK_LOG=lockclock_protocol::restart::initiator::draft=debug \
+         ./lockclock run --nodes 4 --name {} {RESTART} --checkpoint-every 2s -- ./snapshots",
+        sandbox.job_name()
+    ));
+    let status = await_status(&sandbox, "a checkpoint of both rings", |it| {
+        it["checkpoint_bytes"].as_u64() > Some(280_000_000)
+    });
+    assert!(job.stderr().contains("a round begins"), "{}", job.stderr());
+    kill_mains_machine(&status);
+    fs::write(sandbox.path("finish"), "").unwrap();
+    let job = job.finish();
+    assert!(job.status.success() && job.stdout == "0 wrong\n", "{job:?}");
+    assert!(job.stderr.contains("going back to checkpoint"), "{job:?}");
+}
+
 /// Every machine seems to have 64 MB, and then almost none of it free.
 #[test]
 fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {
