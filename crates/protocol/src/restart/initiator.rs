@@ -47,6 +47,8 @@ const RUN_PER_FIRST_COST: u32 = 8;
 /// at the latest.
 const GUESSED_RATE: f64 = 200e6;
 const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
+/// With its rounds and its second copies, and on the slowest machine, it takes about so many times that.
+const WHOLE_PER_GUESS: u32 = 8;
 /// Each is begun early enough to be whole when the last is this old, unless the job would then run less than so many times as long as it pauses.
 const MOST_AT_RISK: Duration = Duration::from_secs(60);
 const LEAST_RUN_PER_PAUSE: u32 = 16;
@@ -137,6 +139,12 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
 /// How many of the last bytes of output are neither in a whole line nor in a whole piece of one.
 fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
+}
+
+/// How long the job runs before its first attempt, if copying for that would take so long now.
+fn first_run(guess: Duration) -> Duration {
+    let in_time = MOST_AT_RISK.saturating_sub(guess * WHOLE_PER_GUESS).max(MOST_AT_RISK / 2);
+    MAX_FIRST_INTERVAL.min(guess * RUN_PER_COST).min(in_time)
 }
 
 /// The longest that the job may run after an attempt which took so long in all, and paused it for so long.
@@ -426,11 +434,9 @@ impl<D: Driver> Initiator<'_, D> {
             let had_none = self.manifest.cost.count == self.early.count;
             // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
             if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
-                let guess = self.guess_cost().await?;
-                let due = begun
-                    + MAX_FIRST_INTERVAL.min(guess * RUN_PER_COST).min(MOST_AT_RISK.saturating_sub(guess));
+                let due = begun + first_run(self.guess_cost().await?);
                 if term.now() < due {
-                    interval = MIN_INTERVAL.max(due.saturating_sub(term.now()));
+                    interval = (due - term.now()).clamp(MIN_INTERVAL, 2 * MIN_INTERVAL);
                     continue;
                 }
             }

@@ -45,12 +45,19 @@ impl Fleet {
     pub fn press_receiver(&mut self, note: &Note, me: Peer) {
         match note {
             Note::Piece(piece) => _ = self.crowd(me, if piece.is_parcel() { 20 } else { 1 }),
+            // Word that was sent just before the attempt began may come at any time during it.
+            Note::Order(Order::Draft(_)) if self.plan.is_pressed() && self.dice.chance(5) => {
+                self.with(me, |state, _| {
+                    let current = state.run.incarnation.clone().filter(|it| state.works_for(it));
+                    current.into_iter().for_each(|it| state.post(it.members[0], Note::Crowded));
+                });
+            }
             Note::Order(Order::Pause | Order::Propose(_)) => _ = self.crowd(me, 3),
             _ => {}
         }
         if let Note::Order(order) = note
             && self.plan.twist == Some(Twist::Rounds)
-            && self.latest().is_some_and(|it| it.members[0] == me)
+            && self.latest().is_some_and(|it| it.members.last() == Some(&me))
         {
             let had_composed =
                 std::mem::replace(&mut self.pressure.has_composed, matches!(order, Order::Compose));

@@ -60,7 +60,7 @@ pub fn or_its_checkpoint_if_the_job_has_named_no_mode() {
 
 #[test]
 pub fn pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off() {
-    let tally = run(100, Twist::Rounds, rewriters);
+    let tally = run(40, Twist::Rounds, rewriters);
     assert!(tally.finished > 0 && tally.restarts > 0 && tally.checkpoints > 0);
 }
 

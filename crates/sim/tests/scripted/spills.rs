@@ -231,14 +231,13 @@ fn but_not_for_a_slight_shortage() {
     assert!((1..500).contains(&spilled), "{spilled}");
 }
 
-/// The blocks of a model, of which each has one page written.
 const MODEL_BLOCKS: u64 = 64;
 
 /// Four machines, of which the first runs `main` and spills one block at a time.
 fn lone_main() -> Story {
     Story::with(4, 1, |setup| {
         (setup.job.mode, setup.job.regime, setup.job.copies) = (Mode::Threads, Regime::RunAhead, 1);
-        (setup.job.limits.unspilled_blocks, setup.job.limits.spilling_pages) = (0, 2);
+        (setup.job.limits.unspilled_blocks, setup.job.limits.spilling_pages) = (0, 64);
     })
 }
 
@@ -247,12 +246,14 @@ fn model_block(index: u64) -> Block {
 }
 
 fn fill(story: &mut Story, blocks: Range<u64>) {
-    blocks.for_each(|index| story.sets(0, model_block(index).start().start(), index + 1));
+    let pages = model_block(blocks.start).start().0..model_block(blocks.end).start().0;
+    pages.for_each(|page| story.sets(0, Page(page).start(), page));
     story.settle();
 }
 
 fn look(story: &mut Story, slot: u16, lack: Lack) {
     story.world.lack(Slot(slot), lack);
+    lets_go(story, 0);
     story.settle();
 }
 
@@ -265,12 +266,12 @@ fn take_spilled(story: &mut Story) -> Vec<Block> {
     story.world.do_local_chore(Slot(0), Chore::TakeSpilled).spilled.blocks().map(|it| it.0).collect()
 }
 
-/// `main` is given so many pages, on a machine of 128 that has 1,000,000 to spare, and fills some. Gives how many blocks are spread.
+/// `main` is given so many pages, on a machine of 8,192 that has 1,000,000 to spare, and fills some. Gives how many blocks are spread.
 fn spread_of_an_allocation(pages: u64) -> usize {
     let (mut story, first) = (lone_main(), SHARED_BASE.page());
     story.does(0, async move |t| t.just(Call::Allocated(first..Page(first.0 + pages))).await);
     fill(&mut story, 0..MODEL_BLOCKS);
-    look(&mut story, 0, Lack { size: 128, spare: 1_000_000, ..Lack::default() });
+    look(&mut story, 0, Lack { size: 8192, spare: 1_000_000, ..Lack::default() });
     take_spilled(&mut story).len()
 }
 
@@ -295,6 +296,18 @@ pub fn spreading_rests_during_a_cut_and_then_sends_first_what_the_draft_awaits()
     story.world.do_local_chore(Slot(0), Chore::Expedite([last].into_iter().collect()));
     story.world.lack(Slot(0), Lack::default());
     assert_eq!(take_spilled(&mut story), [last.block()], "what the draft awaits does not go first");
+}
+
+#[test]
+pub fn a_throttled_worker_waits_until_it_has_paid_for_what_it_has_filled() {
+    let (mut story, allowing) = (lone_main(), |pages| Lack { allowance: Some(pages), ..Lack::default() });
+    look(&mut story, 0, allowing(0));
+    story.sets(0, SHARED_BASE, 1);
+    let errand = story.starts(0, async |t| t.set(model_block(4096).start().start(), 2).await);
+    story.settle();
+    assert!(story.has_no_result(&errand), "a worker outruns its throttle");
+    story.world.lack(Slot(0), allowing(10_000));
+    story.finishes(errand);
 }
 
 #[test]
