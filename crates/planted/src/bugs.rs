@@ -206,6 +206,8 @@ pub enum Bug {
     GrantLeavesLastPageUnnamed,
     /// The same for a token that is passed on.
     TokenLeavesLastPageUnnamed,
+    /// A token that has overtaken its catch-up is used at once.
+    EarlyTokenTaken,
     /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A node fetches nothing while it waits for a busy lock.

@@ -173,11 +173,18 @@ impl Machine {
         let (recorder, disks) =
             (self.term.with(|state| state.run.workers.recorder.clone())?, self.term.me().disks);
         let interval = recorder.lock().expect("a panic aborts").interval;
-        let since = self.term.with(|state| {
-            sections::earliest(&state.logic.heritage.as_ref()?.undo, interval, disks, self.paused_at?)
+        let open = self.term.with(|state| {
+            let log = &state.logic.heritage.as_ref()?.undo;
+            Some((
+                sections::earliest(log, interval, disks, self.paused_at?),
+                sections::has_turn_at(log, interval),
+            ))
         })?;
-        record(&self.term, |it| [it.note_held_locks(workers), it.sections.records(since, disks)].concat())
-            .map(drop)
+        let (since, has_turn) = open.unwrap_or_default();
+        record(&self.term, |it| {
+            [it.note_held_locks(workers), it.sections.records(since, has_turn, disks)].concat()
+        })
+        .map(drop)
     }
 
     /// Waits until every process here is that of a worker which can be saved.
@@ -346,7 +353,8 @@ impl Machine {
     fn check_others(&self, duty: &Duty, heritage: &Heritage) -> Result<(), String> {
         files::check_others(duty, &Users::new(&heritage.undo, &self.is_own_process()), &self.guards)?;
         files::check_plan(duty)?;
-        files::check_nothing_is_taken(duty, &heritage.undo, self.term.me())
+        files::check_nothing_is_taken(duty, &heritage.undo, self.term.me())?;
+        files::check_new_links(duty)
     }
 
     /// Tells the recorder of the files that the job has `written`, of which this machine looks after some.

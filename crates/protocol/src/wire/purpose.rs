@@ -62,7 +62,7 @@ impl Message {
                 Purpose::Publications
             }
             Self::Mail { .. } => Purpose::Files,
-            Self::Cond(..) | Self::Wake(..) => Purpose::Conditions,
+            Self::Cond(..) | Self::Wake(..) | Self::FoundWaiter(_) => Purpose::Conditions,
             Self::Copy(
                 _,
                 ToCopy::Append(..) | ToCopy::Deposit(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_),
