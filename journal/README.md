@@ -545,3 +545,6 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Every way to store](3241-every-way-to-store.md)
 - [Each dimension of a section](3242-each-dimension-of-a-section.md)
 - [A watched counter](3243-a-watched-counter.md)
+- [Drafting in rounds](3450-drafting-in-rounds.md)
+- [Holders by room](3451-holders-by-room.md)
+- [Each page crosses once](3452-each-page-crosses-once.md)
