@@ -3,6 +3,7 @@
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
+mod holdings;
 mod reading;
 mod room;
 
@@ -117,11 +118,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Account => self.host.account(&mut report),
             Order::Review => self.host.review(&self.heritage(Heritage::clone).await?),
-            Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
+            Order::Hold(length, bytes) => Ok(self.hold_output(length, &bytes)?),
+            Order::Propose(manifest) => Ok(self.take_proposal(*manifest)?),
             Order::Commit => self.commit(),
             Order::Tidy => Ok(self.host.remove_void_stashes()?),
             Order::Bar(interval, what) => Ok(self.term.change(|state| state.bar(interval, what))?),
             Order::DropShares => self.drop_shares(),
+            Order::SpareLog => self.host.check_past(),
+            Order::DropLog => Ok(self.drop_log()?),
             Order::Shed(members) => Ok(self.shed(&members, &mut report)?),
             Order::AllowSpills(is_so) => Ok(self.allow_spills(is_so)?),
             Order::Part => Ok(self.term.change(|state| state.has_parted = true)?),

@@ -4,7 +4,7 @@ use super::Twist;
 use super::faults::{Blow, Harm};
 use super::fleet::{Event, Fleet};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{CheckpointId, Note, Order, Peer};
+use lockclock_protocol::restart::{CheckpointId, Note, Order, Peer, Record};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ pub struct Pressure {
     signalled_at: Option<Duration>,
     /// Whether the last order was to compose.
     has_composed: bool,
+    /// The members whose logs have yet to be dropped.
+    overfull: BTreeSet<Peer>,
 }
 
 impl Fleet {
@@ -65,6 +67,26 @@ impl Fleet {
                 !had_composed || !matches!(order, Order::Abandon),
                 "one full machine puts a checkpoint off"
             );
+        }
+        if let Note::Order(order) = note {
+            self.check_log(order, me);
+        }
+    }
+
+    /// A cramped machine has no room for the records of an attempt that has failed, so those must go before the next.
+    fn check_log(&mut self, order: &Order, me: Peer) {
+        let Some(heritage) = self.warden(me).and_then(|it| it.state.heritage.as_ref()) else { return };
+        let is_name = |it: &&Record| matches!(it, Record::Name(..));
+        let has_excess = heritage.undo.outstanding().filter(is_name).count()
+            > heritage.undo.records_after(heritage.manifest.id).filter(is_name).count();
+        let overfull = &mut self.pressure.overfull;
+        match order {
+            Order::Abandon if has_excess && matches!(self.plan.twist, Some(Twist::Cramped { .. })) => {
+                overfull.insert(me);
+            }
+            Order::DropLog | Order::Inspect => _ = overfull.remove(&me),
+            Order::Pause => assert!(!overfull.contains(&me), "the undo log outgrows its machine"),
+            _ => {}
         }
     }
 
