@@ -125,7 +125,7 @@ advisories:
 	$(CARGO) deny check advisories
 
 # Ordinary threads programs that stand for solvers. They run natively too.
-YARDSTICKS := $(addprefix build/,wave survey model hoard barriers one_record shapes)
+YARDSTICKS := $(addprefix build/,wave survey snapshots model hoard barriers one_record shapes)
 LOCK_YARDSTICKS := build/habits build/chores
 yardsticks: $(YARDSTICKS) $(LOCK_YARDSTICKS)
 

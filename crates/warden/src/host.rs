@@ -623,7 +623,9 @@ impl Host for Machine {
         let mut workers =
             shares.iter().flat_map(|share| share.processes.keys().map(move |&worker| (worker, share)));
         let checked = workers.try_for_each(|(worker, share)| {
-            process::check_backing(&process::blueprint(worker, share), stays)
+            let blueprint = process::blueprint(worker, share);
+            super::processor::check(&blueprint.processor)
+                .and_then(|()| process::check_backing(&blueprint, stays))
         });
         checked.map_err(|what| Failure::Obstacle(format!("{what} on {}", self.term.host(self.term.me()))))
     }
@@ -840,6 +842,7 @@ impl Host for Machine {
         self.await_workers(|phase| !matches!(phase, Phase::Asked))?;
         Ok(self.term.with(|state| {
             let mut census = state.run.workers.departed.clone();
+            census.has_settling = !state.run.workers.settling.is_empty();
             for (&id, worker) in &state.run.workers.all {
                 if let Phase::Paused(standing) = &worker.phase {
                     census.add_standing(id, standing.barrier, &standing.tally.passes);
