@@ -140,6 +140,8 @@ pub enum Message {
     News(NodeId, u64),
     /// As [`Self::WriteBack`], but a lock that is written back through its clock needs nothing more.
     Pay(RequestId, Vec<(LockId, Clock)>),
+    /// Whether the sender's machine is short of memory, so that pages are better spilled to other homes.
+    Short(bool),
 }
 
 /// How far along a chain of causes a message is. A later measurement is deeper than any earlier one.
@@ -295,6 +297,7 @@ impl Message {
                 | Self::Interrupt(..)
                 | Self::Interrupted(_)
                 | Self::Reservation(_)
+                | Self::Short(_)
                 | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))
                 | Self::PageHome(_, ToPageHome::Noticed { .. })

@@ -60,7 +60,9 @@ impl Message {
             | Self::Done(_)
             | Self::Interrupt(..)
             | Self::Interrupted(_) => Purpose::Publications,
-            Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) => Purpose::Publications,
+            Self::Arbiter(_) | Self::Writer(_) | Self::Reservation(_) | Self::Short(_) => {
+                Purpose::Publications
+            }
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(..) | Self::FoundWaiter(_) => Purpose::Conditions,
             Self::Copy(
