@@ -38,6 +38,8 @@ pub struct Premises {
     pub targets: BTreeMap<OsString, OsString>,
     /// A hash of the value of each variable that its first machine's command had.
     pub variables: BTreeMap<OsString, [u8; 32]>,
+    /// One of the folders in which that told the loader to search. It counts only once the program has ended.
+    pub search_path: Option<[u8; 32]>,
     /// Hashes of the names for which it has asked `getenv`.
     pub asked: BTreeSet<u16>,
 }
@@ -58,6 +60,7 @@ impl Premises {
         self.given.extend(other.given);
         self.targets.extend(other.targets);
         self.variables.extend(other.variables);
+        self.search_path = self.search_path.or(other.search_path);
         self.asked.extend(other.asked);
     }
 

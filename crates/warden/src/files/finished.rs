@@ -96,6 +96,8 @@ fn lost_source(term: &impl Driver, heritage: &Heritage) -> Option<PathBuf> {
 pub fn doubt(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Option<String> {
     if heritage.manifest.premises.has_unknown_inputs {
         return Some("not all of its inputs and outputs are known, such as those of its children".into());
+    } else if term.place() == 0 && heritage.manifest.premises.search_path != premises::search_path(setting) {
+        return Some("LD_LIBRARY_PATH has changed, and may lead it to another library".into());
     }
     let name = premises::changed_variable_of_interpreter(term, setting, heritage)?;
     Some(format!("the variable {} has changed, which it may have read", name.display()))

@@ -31,6 +31,7 @@ mod owners;
 mod pages;
 mod plan;
 pub mod premises;
+mod present;
 pub mod products;
 mod recorder;
 mod restored;

@@ -118,6 +118,7 @@ pub fn gather(
             premises.targets.insert(name.into(), target);
         }
         premises.variables = variables(setting);
+        premises.search_path = search_path(setting);
         premises.given = earlier.given.clone();
         premises.given.extend(super::given::versions(undo.records()));
     }
@@ -400,6 +401,10 @@ fn variables(setting: &Setting) -> BTreeMap<OsString, [u8; 32]> {
     let may_count = |name: &str| OF_THE_TASK.contains(&name) || !is_listed(OF_THE_SESSION, name.as_bytes());
     let all = environment(setting).into_iter().filter(|(name, _)| may_count(&name.to_string_lossy()));
     all.map(|(name, value)| (name, fingerprint(value.as_bytes()))).collect()
+}
+
+pub(super) fn search_path(setting: &Setting) -> Option<[u8; 32]> {
+    setting.variable("LD_LIBRARY_PATH").map(|it| fingerprint(it.as_bytes()))
 }
 
 /// Whether the job itself, or a child of it, may have made a name lead elsewhere.

@@ -13,22 +13,21 @@
 //! A name that changes before the job has given up or lost those locks is no rival's work, and is logged as [`Record::Unguarded`].
 
 use super::inputs::is_machines_own;
-use super::looks::{answer_of, is_alike, list, question_of, without_links};
+use super::looks::{is_alike, question_of, without_links};
 use super::names::place_of;
 use super::own::Own;
+use super::present::present_answer;
 use super::turns::Turns;
-use super::{caches, locks, sight};
+use super::{locks, sight};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::restart::{
     Answer, CheckpointId, Heritage, Lock, Peer, Question, Record, Seen, UndoLog, Was,
 };
-use lockclock_sys::warden::{Inquiry, Measure};
+use lockclock_sys::warden::Inquiry;
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::ErrorKind;
 use std::os::fd::RawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -57,23 +56,6 @@ pub struct Sections {
 struct LastLook {
     time: SystemTime,
     answer: Answer,
-}
-
-/// What cannot be looked at has none, and proves nothing.
-pub(super) fn present_answer(path: &Path, question: Question) -> Option<Answer> {
-    caches::renew([path]);
-    let found = match question {
-        Question::Entries => return Some(Answer::Entries(list(path).ok()?.into())),
-        Question::Name => fs::symlink_metadata(path),
-        Question::Target => fs::metadata(path),
-    };
-    Some(answer_of(match found {
-        Ok(it) => {
-            Some(Measure { mode: it.mode(), length: it.len(), modified: (it.mtime(), it.mtime_nsec()) })
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        Err(_) => return None,
-    }))
 }
 
 /// The names by which the present differs from an old answer.

@@ -4,7 +4,7 @@
 //! That holds only for a lock with which programs take turns: one that the job has waited for or asked for twice, or that another is
 //! waiting for. A lock that it has tried once and kept only says that it runs, and others may go on adding to its log.
 
-use super::sections::present_answer;
+use super::present::present_answer;
 use lockclock_protocol::restart::{Answer, Question};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
