@@ -67,6 +67,19 @@ const NEED_LEDGERS: &[Bug] = &[
     Bug::UnlockedPageKeptForGood,
 ];
 
+/// Bugs in the debts that tokens carry. Each must cause a wrong byte.
+const NEED_DEPOTS: &[Bug] = &[
+    Bug::CarriedDebtDropped,
+    Bug::CarriedDebtLeavesNoGap,
+    Bug::DebtLeavesAPageUnnamed,
+    Bug::DebtTravelsWithUnlistedPages,
+    Bug::GapOfALaterDebtClosed,
+    Bug::OlderDebtHidesNewer,
+    Bug::OlderPaymentTakenForNewer,
+    Bug::ShownPagesUnnamed,
+    Bug::UnusedTokenShedsItsDebts,
+];
+
 /// Bugs in posted updates, with the words of the failures that they must cause.
 const NEED_REDUCTIONS: &[(Bug, &str)] = &[
     (Bug::ExactSumsRegrouped, "own words"),
@@ -75,6 +88,7 @@ const NEED_REDUCTIONS: &[(Bug, &str)] = &[
     (Bug::PostedPageStaysOpen, "own words"),
     (Bug::ReductionIgnoresOutsiders, "sum is wrong"),
     (Bug::RoundingNotPosted, "rounded wrongly"),
+    (Bug::RoundsEndWithLeaders, "rounds"),
     (Bug::SectionBesideSettling, "sections' sum"),
     (Bug::SettledParcelLeft, "sum is wrong"),
     (Bug::ShownPageMissesUpdate, "own words"),
@@ -104,11 +118,23 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::CrowdingAwaitsAttempt,
     Bug::CancelledParcelsUnmissed,
     Bug::UnreadDraftForgotten,
+    Bug::EarlierRoundKept,
+    Bug::PagesStayOpenAtCut,
+    Bug::FullMachineHoldsCopies,
+    Bug::NewHolderSentDifference,
+    Bug::MovedHolderForgotten,
+    Bug::SpreadsDuringPause,
+    Bug::AwaitedSpillsGoLast,
+    Bug::SpillsToShortHome,
+    Bug::OverfillUnforeseen,
     Bug::LastCheckpointHasNoDeadline,
     Bug::LastCopyShed,
     Bug::ShedCopyTakenForBase,
     Bug::CopiesKeptSoonerThanGoOn,
     Bug::OutputFlowsUnbarred,
+    Bug::LogHasNoBound,
+    Bug::LogDroppedUnbarred,
+    Bug::OutputPiecesNotKept,
     Bug::BiasedUnlockPassesNothingOn,
     Bug::BindingServedEarly,
     Bug::BreachMissesNestedBytes,
@@ -214,6 +240,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::ProgramOutrunsItsRace,
     Bug::ProposalIgnored,
     Bug::ProvisionalStampsTakenForProof,
+    Bug::PublicationLeavesCarriedDebts,
     Bug::PublicationLeavesDebts,
     Bug::OvertakenDiffTakenForRace,
     Bug::PublishedPageLentBlank,
@@ -337,7 +364,9 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
 /// Why a case fails, unless that is not what its bug should cause.
 fn failure_of(case: Case) -> Option<String> {
     let expected = MESSAGES.iter().chain(NEED_REDUCTIONS).find(|(bug, _)| Some(*bug) == case.bug);
-    case.run_quietly().err().filter(|reason| expected.is_none_or(|(_, words)| reason.contains(words)))
+    let is_of_depots = case.bug.is_some_and(|bug| NEED_DEPOTS.contains(&bug));
+    let expected = expected.map(|&(_, words)| words).or(is_of_depots.then_some("wrong byte"));
+    case.run_quietly().err().filter(|reason| expected.is_none_or(|words| reason.contains(words)))
 }
 
 /// The kinds of run that take turns in a bug's hunt.
@@ -349,6 +378,7 @@ fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
         _ if NEED_STACKS.contains(&bug) => return vec![(Trial::Stacks, Scale::Shrunk)],
         _ if NEED_REDUCTIONS.iter().any(|it| it.0 == bug) => return vec![(Trial::Reductions, Scale::Shrunk)],
         _ if NEED_LEDGERS.contains(&bug) => &[Trial::Ledgers],
+        _ if NEED_DEPOTS.contains(&bug) => &[Trial::Depots],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],
     };

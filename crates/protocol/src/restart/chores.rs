@@ -27,6 +27,8 @@ pub enum Chore {
     Locate,
     /// Say which pages have been spilled.
     TakeSpilled,
+    /// Of those that are to be spilled, send these first.
+    Expedite(PageMap),
     /// Start a checkpoint's threads.
     Reinstate(Roster),
 }
@@ -42,6 +44,8 @@ pub struct Findings {
     pub discarded: PageMap,
     /// Those that it has spilled since it last said.
     pub spilled: PageMap,
+    /// Those that it is going to spill.
+    pub leaving: PageMap,
     /// Those that its workers can write.
     pub open: PageMap,
 }
@@ -78,6 +82,7 @@ impl Chores {
                     masters,
                     discarded,
                     spilled: node.engine_mut().take_spilled(),
+                    leaving: node.engine()?.leaving_pages(),
                     open: node.engine()?.open_pages(),
                     ..Findings::default()
                 });
@@ -85,6 +90,7 @@ impl Chores {
             Chore::TakeSpilled => {
                 return Some(Findings { spilled: node.engine_mut().take_spilled(), ..Findings::default() });
             }
+            Chore::Expedite(pages) => node.engine_mut().expedite(&pages),
             Chore::Reinstate(roster) => node.engine_mut().reinstate(roster),
         }
         self.advance(node, now)

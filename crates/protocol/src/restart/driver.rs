@@ -189,7 +189,7 @@ pub trait Driver {
         unreachable!("this driver's output is no file")
     }
 
-    /// Returns once every member has logged that the program has done this, which cannot be undone. It is asked as `rewrite` is.
+    /// Returns once every member has logged that the program has done this, which cannot be undone. It is asked as `rewrite` is, or with `--data`.
     fn bar(&self, _what: &str) -> Result<(), Over> {
         unreachable!("this driver's output is no file")
     }
@@ -354,6 +354,14 @@ pub trait Host {
         Ok(())
     }
 
+    /// Obeys [`Order::SpareLog`](super::Order::SpareLog).
+    fn check_past(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    /// The undo log has been dropped. Until the next interval only names are recorded, and those are logged only as it begins, with these.
+    fn keep_names(&mut self, names: super::Names) -> Result<(), Over>;
+
     /// Asks the workers to stand still, and those at barriers to look again. Soon gives those that do stand.
     async fn pause(&mut self) -> Result<Census, Failure>;
 
@@ -375,8 +383,13 @@ pub trait Host {
     /// Reads the workers' processes, in any number of parts. A checkpoint begins with those.
     fn read_workers(&mut self, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure>;
 
-    /// The same for these pages of the first node's image.
-    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure>;
+    /// The same for these pages of the first node's image. If that `is_budgeted`, it fails sooner than leave no room for others' shares.
+    fn read_pages(
+        &mut self,
+        pages: &PageMap,
+        earlier: &LocalCheckpoint,
+        is_budgeted: bool,
+    ) -> Result<Vec<Share>, Failure>;
 
     /// Returns once the program has ended here, and its output has been sent.
     async fn await_end(&mut self) -> Result<(), Over>;

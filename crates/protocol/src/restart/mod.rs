@@ -8,7 +8,7 @@
 //!
 //! In each incarnation, the first member is the `initiator`. It gives one order at a time to every `member`, itself
 //! included, by `notes`, which pass along a `tree`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
-//! An attempt stays within each machine's `budget`, and is open to `interruption`.
+//! An attempt drafts in `rounds`, chooses its holders by `placement`, stays within each machine's `budget`, and is open to `interruption`.
 //! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `local_checkpoint`, the `undo` log, standard
 //! `input`, and output that has not been shown. The log tells what must still be there (`inventory`), and what was read before it was changed (`precedence`).
 //!
@@ -16,6 +16,7 @@
 //! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
 
 mod agreement;
+mod allowance;
 mod audience;
 mod beat;
 mod budget;
@@ -24,6 +25,7 @@ mod chores;
 mod custody;
 mod cut;
 mod driver;
+mod dropping;
 mod earlier;
 mod election;
 mod initiator;
@@ -38,6 +40,7 @@ mod outlet;
 mod output_file;
 mod packed;
 mod past;
+mod placement;
 mod precedence;
 mod premises;
 mod ranking;
@@ -45,6 +48,7 @@ mod reach;
 mod regrouping;
 mod rewind;
 mod rewrite;
+mod rounds;
 mod selection;
 mod shares;
 mod signals;
@@ -59,6 +63,7 @@ mod undo;
 mod witness;
 
 pub use agreement::Agreement;
+pub use allowance::Allowance;
 pub use beat::Beat;
 pub use budget::{Claim, Ledger};
 pub use bursts::{Burst, BurstEnd, Stamp, TallyFile};
@@ -71,13 +76,14 @@ pub use driver::{
     Driver, Entry, Failure, HAS_ENDED, HAS_SEEN_SIGTERM, Host, IS_TOO_LARGE, Over, Remark, Rules, Which,
     Wishes,
 };
+pub use dropping::Names;
 pub use initiator::{conduct, unshown};
 pub use input::{Digest, Input, Rest, Source};
 pub use interruption::Cancellation;
 pub use inventory::{Inventory, KeptFile};
 pub use local_checkpoint::LocalCheckpoint;
 pub use member::serve;
-pub use notes::{Cost, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
+pub use notes::{Cost, Draft, Gathering, Heritage, Manifest, Note, Order, Report, Termination};
 pub use outlet::{Outlet, Showing};
 pub use output_file::{Destination, OutputFile};
 pub use past::{Answer, Difference, Look, Past, Question, Stake, View};

@@ -9,7 +9,7 @@ use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
 use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage};
 use lockclock_protocol::restart::{HAS_ENDED, Host, LocalCheckpoint, Note, Over, Peer, Report, Share, Which};
-use lockclock_protocol::restart::{ShareId, Shares};
+use lockclock_protocol::restart::{Names, ShareId, Shares};
 use lockclock_protocol::{Machine, WorkerId};
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -102,11 +102,15 @@ impl Host for Machinery {
     fn size(&self) -> u64 {
         let is_small = self.term.me().machine == super::changes::SMALL
             && self.term.fleet().plan.twist == Some(super::Twist::Undersized);
-        if is_small { 1 << 30 } else { 4 << 30 }
+        if is_small { 1 << 30 } else { self.term.plan.size }
     }
 
     /// Now and then there is none as the pages are dealt, so that other members save this one's.
     fn room(&self) -> u64 {
+        if self.term.plan.twist == Some(Twist::Rounds) {
+            let (members, turn) = (self.term.incarnation().members.len(), self.attempt.attempt as usize / 3);
+            return if members > 2 && turn % members == self.term.place() { 0 } else { u64::MAX };
+        }
         if self.is_crowded() || self.is_dealing && self.term.fleet().dice.chance(20) { 0 } else { u64::MAX }
     }
 
@@ -164,6 +168,11 @@ impl Host for Machinery {
         self.until(|world, machine| world.revive(machine, &self.unborn).then_some(())).await
     }
 
+    fn keep_names(&mut self, _: Names) -> Result<(), Over> {
+        self.recorder.give_up();
+        Ok(())
+    }
+
     fn go(&mut self) -> Result<(), Over> {
         self.term.fleet().changes_of_machines.run_after =
             Some(self.attempt.max(self.term.incarnation().attempt(0)));
@@ -206,7 +215,12 @@ impl Host for Machinery {
         Ok(())
     }
 
-    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+    fn read_pages(
+        &mut self,
+        pages: &PageMap,
+        earlier: &LocalCheckpoint,
+        _: bool,
+    ) -> Result<Vec<Share>, Failure> {
         let (mut image, mut share) = (self.with(|world, at| world.image_on(at))?, Share::default());
         self.term.fleet().press_reader(self.term.me(), self.attempt);
         for run in runs(pages.pages()) {

@@ -461,6 +461,10 @@ impl Driver for Term {
 struct Idle(Rc<Common>);
 
 impl Host for Idle {
+    fn keep_names(&mut self, _: lockclock_protocol::restart::Names) -> Result<(), Over> {
+        Ok(())
+    }
+
     fn salvage(&self, _: restart::ShareId, _: &mut restart::Shares) {}
 
     fn size(&self) -> u64 {
@@ -538,7 +542,7 @@ impl Host for Idle {
         Ok(Vec::new())
     }
 
-    fn read_pages(&mut self, _: &PageMap, _: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+    fn read_pages(&mut self, _: &PageMap, _: &LocalCheckpoint, _: bool) -> Result<Vec<Share>, Failure> {
         Ok(Vec::new())
     }
 
