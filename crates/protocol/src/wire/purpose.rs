@@ -38,11 +38,15 @@ impl Message {
             | Self::LockUser(_, ToLockUser::Bytes(_))
             | Self::PageHome(
                 _,
-                ToPageHome::Fetch { .. } | ToPageHome::Probe(_) | ToPageHome::Surrender(..),
+                ToPageHome::Fetch { .. }
+                | ToPageHome::Probe(_)
+                | ToPageHome::Inquire(_)
+                | ToPageHome::Surrender(..),
             )
             | Self::PageUser(
                 _,
                 ToPageUser::Fetched(_)
+                | ToPageUser::Cells(..)
                 | ToPageUser::Lost { .. }
                 | ToPageUser::Recall(_)
                 | ToPageUser::Lend(..)

@@ -12,6 +12,7 @@
 //! If their booking fails, its stores there are loose.
 
 use super::PageUser;
+use super::block::CachedBlock;
 use super::fault::{Fault, Need};
 use crate::context::Context;
 use crate::types::binding::Span;
@@ -166,7 +167,7 @@ impl PageUser {
             bookings.inquiry = self.inquiries;
             let mut guessed = BTreeSet::from_iter(bookings.recent.drain(..).map(Page::block));
             guessed.remove(&block);
-            guessed.into_iter().take(MOST_GUESSED).for_each(|block| self.inquire(block, None, cx));
+            guessed.into_iter().take(MOST_GUESSED).for_each(|block| self.inquire(worker, block, None, cx));
         }
         if self.block(block).bound.asked.iter().any(|asked| asked.bytes == bytes) {
             return true;
@@ -182,17 +183,28 @@ impl PageUser {
             open.push(block);
         }
         cx.counters.bookings += 1;
-        self.inquire(block, Some(Booking { page, span: operand.span, held: fault.held.clone() }), cx);
+        self.inquire(worker, block, Some(Booking { page, span: operand.span, held: fault.held.clone() }), cx);
         let inquiry = self.inquiries;
         self.block(block).bound.asked.push(Asked { inquiry, worker, bytes });
         true
     }
 
-    fn inquire(&mut self, block: Block, booking: Option<Booking>, cx: &mut Context) {
-        let Some(cached) = self.blocks.get(&block).filter(|it| !it.bound.sealed.is_empty()) else { return };
-        let known = cached.bound.sealed.iter().map(|(&page, sealed)| (page, sealed.known)).collect();
-        self.inquiries += 1;
-        cx.tell_page_home(block, ToPageHome::Inquire(Inquiry { number: self.inquiries, known, booking }));
+    /// A block's other pages are left out if it has been asked about since the worker synchronised.
+    fn inquire(&mut self, worker: WorkerId, block: Block, booking: Option<Booking>, cx: &mut Context) {
+        let Some(CachedBlock { bound, .. }) = self.blocks.get_mut(&block).map(|it| &mut **it) else { return };
+        let is_whole = bound.last_whole_inquiry <= self.accounts.of(worker).bookings.inquiry;
+        let pages = bound
+            .sealed
+            .iter()
+            .filter(|it| is_whole || booking.as_ref().is_some_and(|own| own.page == *it.0));
+        let known = Vec::from_iter(pages.map(|(&page, sealed)| (page, sealed.known)));
+        if !known.is_empty() {
+            self.inquiries += 1;
+            if is_whole {
+                bound.last_whole_inquiry = self.inquiries;
+            }
+            cx.tell_page_home(block, ToPageHome::Inquire(Inquiry { number: self.inquiries, known, booking }));
+        }
     }
 
     pub(super) fn handle_cells(&mut self, block: Block, inquiry: u64, news: Vec<CellNews>) {
