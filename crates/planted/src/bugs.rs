@@ -212,6 +212,14 @@ pub enum Bug {
     WaiterFetchesNothing,
     /// The pages of such a lock that a write notice has voided are not fetched again at once.
     VoidedPagesAwaitTheirFaults,
+    /// A section that waits for a page does not send for its lock's other usual pages.
+    UsualPagesFetchedOneByOne,
+    /// A token does not say which those are.
+    TokenForgetsUsualPages,
+    /// One that has come is granted only at its own fault, if it is still valid then.
+    ValidPageAwaitsItsFault,
+    /// One that was granted ahead still serves after an inner acquire.
+    EarlyGrantOutlastsAcquire,
     /// A merge takes every byte that it is given, whatever the stamps say.
     StampIgnored,
     /// A sweep forgets a token that was used again after the write-back began.

@@ -27,6 +27,7 @@ pub struct LockState {
     #[serde(skip)]
     recent: BTreeSet<(Clock, Page)>,
     #[serde(skip)]
+    #[getset(get = "pub(crate)")]
     last_pages: LastPages,
 }
 

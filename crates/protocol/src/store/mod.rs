@@ -9,7 +9,7 @@ mod lock_update;
 mod op;
 
 pub(crate) use home_block::{BYGONE, HomeBlock};
-pub(crate) use last_pages::LastPages;
+pub(crate) use last_pages::{LastPages, MOST_USUAL_PAGES};
 pub(crate) use lock_state::LockState;
 pub use lock_update::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 pub use op::{Op, PageWrite, Seq, Source};

@@ -85,10 +85,12 @@ impl WellFormed for ToLockHome {
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, loose, large, .. } => {
+            Self::Token { lock_update, loose, large, usual, .. } => {
                 lock_update.is_well_formed()
                     && *loose <= lock_update.clock
                     && large.iter().all(PageMap::is_well_formed)
+                    && usual.len() <= crate::store::MOST_USUAL_PAGES
+                    && usual.iter().all(Page::is_well_formed)
             }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Bytes(bytes) => bytes.block.is_well_formed() && bytes.changes.is_well_formed(),

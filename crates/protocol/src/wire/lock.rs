@@ -2,8 +2,9 @@
 
 use crate::NodeId;
 use crate::store::{LockBytes, LockUpdate, ReleaseBatch};
-use lockclock_memory::{Block, Clock, PageMap, PageSet};
+use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Counts a node's requests for tokens, so that word of an earlier one is recognised. It takes three bytes on the
@@ -110,6 +111,8 @@ pub enum ToLockUser {
         /// The pages that its last section stored to, if that was large. The receiver will probably want them. A home
         /// does not know.
         large: Option<PageMap>,
+        /// The pages that its sections usually change, though their bytes may have been written back.
+        usual: SmallVec<[Page; 2]>,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),

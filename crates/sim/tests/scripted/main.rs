@@ -49,6 +49,7 @@ mod tenure;
 mod tries;
 mod turns;
 mod undo_log;
+mod usual_pages;
 mod waiters;
 mod windows;
 mod witnesses;

@@ -47,6 +47,7 @@ use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
 use crate::undo_log::*;
+use crate::usual_pages::*;
 use crate::windows::*;
 use crate::witnesses::*;
 use crate::working_sets::*;
@@ -63,6 +64,10 @@ catches! {
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
     voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",
+    one_by_one: UsualPagesFetchedOneByOne by a_node_that_is_new_to_a_lock_waits_once_for_all_its_pages saying "page by page",
+    unnamed_usual_pages: TokenForgetsUsualPages by a_node_that_is_new_to_a_lock_waits_once_for_all_its_pages saying "page by page",
+    late_grant: ValidPageAwaitsItsFault by a_page_that_has_come_serves_though_it_goes_stale_before_its_fault saying "page by page",
+    lasting_grant: EarlyGrantOutlastsAcquire by but_not_beyond_the_next_acquire saying "wrong byte",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",

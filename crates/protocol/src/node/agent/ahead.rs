@@ -3,7 +3,8 @@
 use super::Agent;
 use crate::context::Context;
 use crate::lock::Wanted;
-use crate::page::{Miss, MissCause};
+use crate::page::{Fault, Miss, MissCause};
+use crate::wire::request::Done;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Page, PageSet};
 
@@ -23,8 +24,23 @@ impl Agent {
         self.pages.bring_up_to_date([(block, wanted)].into_iter(), cx);
     }
 
+    /// The answer to a fault, unless it must wait.
+    pub(super) fn answer_fault(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) -> Option<Done> {
+        let is_granted = self.pages.is_untold(worker, fault.page());
+        let mut done = match is_granted {
+            true => self.pages.take_back(worker, false, cx),
+            false => self.pages.fault(worker, fault, cx)?,
+        };
+        self.pages.tell_due(worker, &mut done);
+        Some(done)
+    }
+
     /// A section has to wait for a page. What else it will probably need comes within the same round trip.
     pub(super) fn fetch_with(&mut self, worker: WorkerId, page: Page, miss: Miss, cx: &mut Context) {
+        let mut usual = self.locks.usual_pages(worker);
+        planted::bug!(UsualPagesFetchedOneByOne => usual = Default::default());
+        usual.remove([(page.block(), PageSet::of(page))]);
+        self.pages.bring_due(worker, usual, cx);
         for lock in self.locks.note_wait(worker, page) {
             self.fetch_ahead(lock, cx);
         }

@@ -53,6 +53,7 @@ impl Agent {
             || self.ordering.is_writer(worker));
         if !matches!(request, Request::Fetch { .. }) {
             self.pages.begin_era();
+            self.pages.end_due(worker);
         }
         if request.is_answered() {
             self.pages.note_request(worker, self.locks.holds_any(worker), cx);

@@ -16,7 +16,7 @@ impl Agent {
         cx: &mut Context,
     ) -> Option<Done> {
         let miss = matches!(fault.need, Need::InSection(_)).then(|| self.pages.miss(fault.page()));
-        let done = self.pages.fault(worker, fault, cx);
+        let done = self.answer_fault(worker, fault, cx);
         if let (Some(miss @ Miss { cause, is_unasked }), None) = (miss, &done)
             && (self.begins_wait(worker) || is_unasked)
         {

@@ -124,6 +124,7 @@ impl Agent {
                 writers.handle(message)
             }
             Message::Interrupt(worker, kind) => {
+                self.pages.end_dues();
                 // Nothing would end a hold that the news of its worker's death has overtaken.
                 let kind = match kind {
                     Interruption::Hold(_) if self.clients.has_retired(worker) => Interruption::Refresh,
