@@ -40,7 +40,8 @@ impl LastPages {
         self.pages.extend(own.into_iter().filter(|page| !usual.contains(page)));
         self.pages.truncate(MOST_PAGES as usize);
         self.pages.sort_unstable();
-        self.recurring = self.pages.iter().rev().fold(0, |bits, it| bits << 1 | u64::from(usual.contains(it)));
+        self.recurring =
+            self.pages.iter().rev().fold(0, |bits, it| bits << 1 | u64::from(usual.contains(it)));
     }
 
     fn recurring(&self) -> impl Iterator<Item = Page> {

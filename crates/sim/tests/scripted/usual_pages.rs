@@ -24,8 +24,8 @@ async fn count(t: &Thread, fields: &[Address]) {
 impl Record {
     fn new() -> Self {
         let story = Story::with(7, 7, |setup| setup.mortal = false);
-        let fields = HOMES.map(|home| story.page_at(&[home, 5]));
-        Self { lock: story.lock_at(&[5, 6], story.page_at(&[6])), story, fields }
+        let fields = HOMES.map(|home| story.page_at(&[home]));
+        Self { lock: story.lock_at(&[5], story.page_at(&[6])), story, fields }
     }
 
     fn waits(&self) -> u64 {
@@ -46,7 +46,7 @@ impl Record {
 
     /// Another lock of the same home.
     fn other_lock(&self, index: u64) -> LockId {
-        self.story.lock_at(&[5, 6], after(self.story.page_at(&[6]), index * PAGE_SIZE as u64))
+        self.story.lock_at(&[5], after(self.story.page_at(&[6]), index * PAGE_SIZE as u64))
     }
 
     fn beside(&self, field: usize) -> Address {
