@@ -36,9 +36,8 @@ pub(super) struct WorkingSet {
     pages: PageMap,
     /// The latest of the former.
     recent: PageMap,
-    /// Those that the last section here changed, if there has been one.
+    /// Those that the last section here changed.
     latest: PageMap,
-    has_section: bool,
     /// Where sections will append next, and whether that has moved since it was fetched.
     frontier: Option<Range<Page>>,
     has_moved: bool,
@@ -113,7 +112,6 @@ impl WorkingSet {
 
     /// A section here has made these changes.
     pub fn note_section(&mut self, changes: &Changes) {
-        self.has_section = true;
         let is_local = match changes.page_count() {
             0 => self.pages.len() <= RECENT_PAGES,
             1..=RECENT_PAGES => changes.pages().all(|page| self.recent.contains(page)),
@@ -127,11 +125,11 @@ impl WorkingSet {
         changes.pages().for_each(|page| self.note_changed(page.block(), PageSet::of(page)));
     }
 
-    /// A section here waits for this page, and others wait for that section.
-    pub fn note_wait(&mut self, page: Page) {
+    /// A section here waits for this page, and others wait for that section. A page that `is_usual` comes with the token in any case.
+    pub fn note_wait(&mut self, page: Page, is_usual: bool) {
         let is_at_frontier = self.frontier.as_ref().is_some_and(|it| it.contains(&page));
         let is_old = self.pages.contains(page) && !self.latest.contains(page) && !is_at_frontier;
-        if is_old && self.has_section && self.is_local() {
+        if is_old && !is_usual && self.is_local() {
             self.wide_trust = TRUSTED_VISITS;
         }
         (self.trust, self.is_used) = (TRUSTED_VISITS, true);

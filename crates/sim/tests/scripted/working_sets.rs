@@ -127,6 +127,11 @@ pub fn also_those_that_a_write_back_has_voided() {
 }
 
 #[test]
+fn so_it_is_with_a_ring_that_sections_look_back_into() {
+    [0, 20].into_iter().for_each(|rounds| waits_less_than(0.05, Program::Ring { looks_back: true }, rounds));
+}
+
+#[test]
 fn a_ring_that_nobody_reads_is_not_fetched() {
     let costs = costs(Program::Ring { looks_back: false }, 8);
     assert!(costs.iter().all(|cost| cost.pages < 1.25 && cost.bytes < 1750.0), "pages are fetched in vain");

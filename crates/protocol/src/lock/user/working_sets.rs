@@ -46,7 +46,8 @@ impl LockUser {
             self.innermost(worker).filter(|it| !self.tokens[it].is_unwanted()).collect();
         for &lock in &awaited {
             self.begin_working_set(lock);
-            self.working_set(lock).expect("it has been begun").note_wait(page);
+            let is_usual = self.tokens[&lock].predicted.contains(&page);
+            self.working_set(lock).expect("it has been begun").note_wait(page, is_usual);
         }
         awaited
     }
