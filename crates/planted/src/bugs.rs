@@ -222,6 +222,8 @@ pub enum Bug {
     ValidPageAwaitsItsFault,
     /// One that was granted ahead still serves after an inner acquire.
     EarlyGrantOutlastsAcquire,
+    /// A section that waits near a page's edge never sends for the neighbouring page.
+    StraddlingRecordWaitsTwice,
     /// A merge takes every byte that it is given, whatever the stamps say.
     StampIgnored,
     /// A sweep forgets a token that was used again after the write-back began.

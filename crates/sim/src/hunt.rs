@@ -140,6 +140,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DoublePassCountedTwice,
     Bug::VoidedPagesAwaitTheirFaults,
     Bug::WaiterFetchesNothing,
+    Bug::StraddlingRecordWaitsTwice,
     Bug::UsualPagesFetchedOneByOne,
     Bug::TokenForgetsUsualPages,
     Bug::ValidPageAwaitsItsFault,

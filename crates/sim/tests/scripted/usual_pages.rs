@@ -109,3 +109,21 @@ pub fn but_not_beyond_the_next_acquire() {
     record.story.reads(6, last, beside);
     assert_eq!(record.story.reads(0, last, beside), 2);
 }
+
+#[test]
+pub fn a_record_that_straddles_two_pages_is_waited_for_once() {
+    let mut record = Record::new();
+    let mut waits = |index: u64, order: [u64; 2]| {
+        // At even distances, they would be fetched as rows.
+        let start = after(record.fields[0], (index * index << 20) + PAGE_SIZE as u64 - 200);
+        record.lock = record.other_lock(index);
+        record.fields = [order[0], order[1], order[1] + 8].map(|offset| after(start, offset));
+        let waits = record.section(0);
+        record.fields[0] = record.story.page_at(&[HOMES[0]]);
+        waits
+    };
+    for (first, order) in [(1, [0, 400]), (5, [400, 0])] {
+        waits(first, order);
+        assert!((first + 1..first + 4).all(|index| waits(index, order) <= 1), "it waits page by page");
+    }
+}

@@ -118,12 +118,12 @@ const PATCHES: Program = Program::Patches { count: 20, apart: 19 };
 
 #[test]
 pub fn the_holder_of_a_busy_lock_finds_its_pages_there() {
-    waits_less_than(0.1, PATCHES, 0);
+    waits_less_than(0.01, PATCHES, 0);
 }
 
 #[test]
 pub fn also_those_that_a_write_back_has_voided() {
-    waits_less_than(0.05, PATCHES, 20);
+    waits_less_than(0.04, PATCHES, 20);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::lock::Wanted;
 use crate::page::{Fault, Miss, MissCause};
 use crate::wire::request::Done;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Block, Page, PageSet};
+use lockclock_memory::{Block, PageSet};
 
 impl Agent {
     /// Brings a busy lock's working set up to date, if workers here want that lock.
@@ -36,7 +36,9 @@ impl Agent {
     }
 
     /// A section has to wait for a page. What else it will probably need comes within the same round trip.
-    pub(super) fn fetch_with(&mut self, worker: WorkerId, page: Page, miss: Miss, cx: &mut Context) {
+    pub(super) fn fetch_with(&mut self, worker: WorkerId, fault: &Fault, miss: Miss, cx: &mut Context) {
+        let page = fault.page();
+        self.pages.bring_neighbour(worker, fault, cx);
         let mut usual = self.locks.usual_pages(worker);
         planted::bug!(UsualPagesFetchedOneByOne => usual = Default::default());
         usual.remove([(page.block(), PageSet::of(page))]);

@@ -27,7 +27,7 @@ impl Agent {
                 MissCause::Stale => &mut waits.stale,
                 MissCause::Other => &mut waits.other,
             } += 1;
-            self.fetch_with(worker, fault.page(), miss, cx);
+            self.fetch_with(worker, fault, miss, cx);
         }
         done
     }
