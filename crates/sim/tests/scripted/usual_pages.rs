@@ -115,7 +115,7 @@ pub fn a_record_that_straddles_two_pages_is_waited_for_once() {
     let mut record = Record::new();
     let mut waits = |index: u64, order: [u64; 2]| {
         // At even distances, they would be fetched as rows.
-        let start = after(record.fields[0], (index * index << 20) + PAGE_SIZE as u64 - 200);
+        let start = after(record.fields[0], (index.pow(2) << 20) + PAGE_SIZE as u64 - 200);
         record.lock = record.other_lock(index);
         record.fields = [order[0], order[1], order[1] + 8].map(|offset| after(start, offset));
         let waits = record.section(0);
