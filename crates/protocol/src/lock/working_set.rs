@@ -22,8 +22,6 @@ const LEAST_LOCALITY: u8 = 3;
 const MOST_LOCALITY: u8 = 16;
 /// The visits for which a wait has pages fetched ahead. Only a new wait can then show that they are still used.
 const TRUSTED_VISITS: u8 = 64;
-/// The first wait is trusted for fewer. A quiet lock is awaited now and then too.
-const FIRST_VISITS: u8 = 16;
 /// A visit that nobody else waits for counts as so many.
 const QUIET_VISIT: u8 = 8;
 /// So many pages in a row show that sections append to an array.
@@ -47,7 +45,6 @@ pub(super) struct WorkingSet {
     /// The visits that are left in which `latest` and the frontier are fetched ahead; and all the `pages`.
     trust: u8,
     wide_trust: u8,
-    has_been_wide: bool,
     /// The pages that a write notice has had fetched again since the last visit.
     renewed: PageMap,
     /// It has been of use since sets were last looked over for one to forget.
@@ -133,8 +130,7 @@ impl WorkingSet {
         let is_at_frontier = self.frontier.as_ref().is_some_and(|it| it.contains(&page));
         let is_old = self.pages.contains(page) && !self.latest.contains(page) && !is_at_frontier;
         if is_old && !is_usual && self.is_local() {
-            let is_first = !std::mem::replace(&mut self.has_been_wide, true);
-            self.wide_trust = if is_first { FIRST_VISITS } else { TRUSTED_VISITS };
+            self.wide_trust = TRUSTED_VISITS;
         }
         (self.trust, self.is_used) = (TRUSTED_VISITS, true);
         self.add(page.block(), PageSet::of(page));
