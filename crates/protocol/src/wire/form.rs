@@ -1,7 +1,7 @@
 //! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
 
 use super::{
-    Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Piece, ReleaseBatch,
+    Discarding, Fetched, FromCoordinator, HoldingBack, LockUpdate, Message, Op, Outlook, Piece, ReleaseBatch,
     Reservation, Seq, ToArbiter, ToCoordinator, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser,
     ToSharer, ToWriter, Want,
 };
@@ -82,15 +82,23 @@ impl WellFormed for ToLockHome {
     }
 }
 
+impl WellFormed for Outlook {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Unknown => true,
+            Self::Usual(pages) | Self::Small(pages) => {
+                pages.len() <= crate::store::MOST_USUAL_PAGES && pages.iter().all(Page::is_well_formed)
+            }
+            Self::Large(pages) => pages.is_well_formed(),
+        }
+    }
+}
+
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, loose, large, usual, .. } => {
-                lock_update.is_well_formed()
-                    && *loose <= lock_update.clock
-                    && large.iter().all(PageMap::is_well_formed)
-                    && usual.len() <= crate::store::MOST_USUAL_PAGES
-                    && usual.iter().all(Page::is_well_formed)
+            Self::Token { lock_update, loose, outlook, .. } => {
+                lock_update.is_well_formed() && *loose <= lock_update.clock && outlook.is_well_formed()
             }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Bytes(bytes) => bytes.block.is_well_formed() && bytes.changes.is_well_formed(),

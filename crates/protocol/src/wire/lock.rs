@@ -110,11 +110,8 @@ pub enum ToLockUser {
         loose: Clock,
         /// Keep it until somebody else asks.
         keep: bool,
-        /// The pages that its last section stored to, if that was large. The receiver will probably want them. A home
-        /// does not know.
-        large: Option<PageMap>,
-        /// The pages that its sections usually change, though their bytes may have been written back.
-        usual: SmallVec<[Page; 2]>,
+        /// The pages that the next section will probably want.
+        outlook: Outlook,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),
@@ -136,6 +133,20 @@ pub enum ToLockUser {
     Deposited(Clock),
     /// From the node that has the token: it comes after a few more turns, so wake your first waiters. This is only a hint.
     Soon,
+}
+
+/// What a token's sender knows of the pages that its sections use. Those that they *usually* change are named though their bytes
+/// may have been written back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outlook {
+    /// From the home: no pages are usual.
+    Unknown,
+    /// From the home: these are. It does not know whether sections are large.
+    Usual(SmallVec<[Page; 2]>),
+    /// From a node: these are, and the last section was not large.
+    Small(SmallVec<[Page; 2]>),
+    /// From a node: it was, and stored to these.
+    Large(PageMap),
 }
 
 /// The node that gets a token next.

@@ -21,7 +21,7 @@ pub use copy::ToCopy;
 pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
-pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
+pub use lock::{Outlook, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use mail::{Interruption, Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use ordering::{Rank, Reservation, ToArbiter, ToWriter, Want, Wish};
