@@ -150,6 +150,26 @@ pub enum Bug {
     TokenSkipsTheGate,
     /// A node that is shown another's loose release does not owe its write-back.
     TokenForgetsItsDebt,
+    /// A debt names only the last page that has changed in each block.
+    DebtLeavesAPageUnnamed,
+    /// A debt travels though it has changed more blocks than it names.
+    DebtTravelsWithUnlistedPages,
+    /// A debt names the pages that were written at its node, and not those that its lock's token told of.
+    ShownPagesUnnamed,
+    /// A node owes the debts that a token brings, and goes on using their pages.
+    CarriedDebtLeavesNoGap,
+    /// A node makes gaps for the debts that a token brings, and does not owe them.
+    CarriedDebtDropped,
+    /// A node ignores the debt that a token brings, if it has met that lock before.
+    OlderDebtHidesNewer,
+    /// A token that no worker has taken goes on without the debts that it came with.
+    UnusedTokenShedsItsDebts,
+    /// A publication writes a lock back only as far as its token has told this node, though more is owed.
+    PublicationLeavesCarriedDebts,
+    /// A payment closes the gaps of a later debt of the same lock.
+    GapOfALaterDebtClosed,
+    /// A lock's home takes a debt for paid, if the lock has ever been written back.
+    OlderPaymentTakenForNewer,
     /// A publication writes back only the locks that its own worker has used.
     PublicationLeavesDebts,
     /// A token that waited at a living node's gate is granted again as soon as a new epoch has voided it.
@@ -510,6 +530,24 @@ pub enum Bug {
     CancelledParcelsUnmissed,
     /// The pages that a hastened draft has left unread are not read at the cut.
     UnreadDraftForgotten,
+    /// A page that a later round of a draft reads is kept as an earlier round had read it too.
+    EarlierRoundKept,
+    /// A worker keeps its pages open at a cut, so every later one counts them as written.
+    PagesStayOpenAtCut,
+    /// A machine that has no room keeps its part of the second copies.
+    FullMachineHoldsCopies,
+    /// A share's new holder is sent only the difference from the last.
+    NewHolderSentDifference,
+    /// After the commit, a share's old holder is taken to have it.
+    MovedHolderForgotten,
+    /// A node goes on spreading what `main` has filled while a cut finds out where the pages are.
+    SpreadsDuringPause,
+    /// The pages that a draft is waiting for are spilled after those that are saved already.
+    AwaitedSpillsGoLast,
+    /// A node spills to a home that has said that it is short, though others have room.
+    SpillsToShortHome,
+    /// A model that cannot fit is spread only once it has filled `main`'s machine.
+    OverfillUnforeseen,
     /// A job that has had SIGTERM sends its checkpoint for as long as that takes.
     LastCheckpointHasNoDeadline,
     /// A crowded holder gives up a share of which the runner has no copy.

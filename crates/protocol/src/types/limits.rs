@@ -78,6 +78,8 @@ limits! {
     checkpoint_blocks: usize = 16, 2;
     /// If some machine has so many to read that no worker can write, all read those first, while the workers run.
     drafted_pages: usize = 16384, 3;
+    /// A worker that has so many open closes them at a cut, so that the next has only those that it has come back to.
+    pages_closed_at_cut: usize = 1024, 2;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
     /// The most of which it asks whether they are blank.
@@ -182,6 +184,16 @@ limits! {
 }
 
 impl Limits {
+    /// The most debts that a token carries. With more it waits at the gate.
+    pub(crate) fn carried_debts(&self) -> usize {
+        self.locks_ahead.min(64)
+    }
+
+    /// The most blocks that such a debt names. A token waits for one that has changed more.
+    pub(crate) fn blocks_per_debt(&self) -> usize {
+        self.large_pages.min(16)
+    }
+
     /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
     /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
     pub(crate) fn push_limit(&self, section: usize) -> usize {

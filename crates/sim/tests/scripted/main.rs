@@ -3,6 +3,7 @@
 mod ahead;
 mod bindings;
 mod budgets;
+mod carried;
 mod conditions;
 mod crowd;
 mod cuts;

@@ -14,6 +14,7 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::bindings::*;
+use crate::carried::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
@@ -61,6 +62,10 @@ catches! {
     never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
     unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
+    debt_without_a_gap: CarriedDebtLeavesNoGap by a_token_does_not_wait_for_the_debts_that_it_carries saying "wrong byte",
+    dropped_debt: CarriedDebtDropped by a_third_node_passes_them_on_with_another_mutex saying "wrong byte",
+    unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
+    unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",
     early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
@@ -258,6 +263,16 @@ catches! {
     unheard_crowding: CrowdingAwaitsAttempt by or_its_checkpoint_if_the_job_has_named_no_mode saying "was crowded",
     unmissed_parcels: CancelledParcelsUnmissed by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
     unread_draft: UnreadDraftForgotten by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies,
+    earlier_round: EarlierRoundKept by pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off,
+    open_at_cut: PagesStayOpenAtCut by pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off saying "stay open",
+    full_holder: FullMachineHoldsCopies by pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off saying "one full machine",
+    new_holder: NewHolderSentDifference by pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off saying "never had that",
+    old_holder: MovedHolderForgotten by pages_that_change_between_rounds_are_saved_again_and_a_full_machine_puts_nothing_off,
+    spread_in_pause: SpreadsDuringPause by spreading_rests_during_a_cut_and_then_sends_first_what_the_draft_awaits saying "during a cut",
+    awaited_last: AwaitedSpillsGoLast by spreading_rests_during_a_cut_and_then_sends_first_what_the_draft_awaits saying "does not go first",
+    unthrottled: FirstTouchesNotHeld by a_throttled_worker_waits_until_it_has_paid_for_what_it_has_filled saying "outruns",
+    short_home: SpillsToShortHome by a_home_that_is_short_is_spared_until_the_job_would_end saying "a short home",
+    unforeseen_overfill: OverfillUnforeseen by a_model_that_cannot_fit_is_spread_while_its_machine_still_has_room saying "lies idle",
     last_copy_shed: LastCopyShed by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "is shed",
     shed_base: ShedCopyTakenForBase by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "has shed its base",
     copies_before_the_job: CopiesKeptSoonerThanGoOn by a_crowded_machine_gives_up_an_attempt_and_then_its_second_copies saying "without need",

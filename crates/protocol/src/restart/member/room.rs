@@ -47,6 +47,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.renew_claim()
     }
 
+    /// Tells the nodes what the attempt asks of them now.
+    pub(super) fn restrain(&mut self, throttle: Option<u64>, is_cutting: bool) {
+        self.set_claim(Claim { throttle, is_cutting, ..self.concessions.claim });
+    }
+
     fn set_claim(&mut self, claim: Claim) {
         if std::mem::replace(&mut self.concessions.claim, claim) != claim {
             self.host.claim(claim);
