@@ -85,8 +85,8 @@ impl WellFormed for ToLockHome {
 impl WellFormed for Outlook {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Unknown => true,
-            Self::Usual(pages) | Self::Small(pages) => {
+            Self::Unknown | Self::Small => true,
+            Self::Usual(pages) => {
                 pages.len() <= crate::store::MOST_USUAL_PAGES && pages.iter().all(Page::is_well_formed)
             }
             Self::Large(pages) => pages.is_well_formed(),

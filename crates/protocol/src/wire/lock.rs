@@ -148,17 +148,16 @@ pub struct CarriedDebt {
     pub pages: Vec<Extent>,
 }
 
-/// What a token's sender knows of the pages that its sections use. Those that they *usually* change are named though their bytes
-/// may have been written back.
+/// What a token's sender knows of the pages that its sections use.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outlook {
-    /// From the home: no pages are usual.
+    /// Nothing. A home does not know whether sections are large.
     Unknown,
-    /// From the home: these are. It does not know whether sections are large.
+    /// They usually change these, whose bytes may have been written back.
     Usual(SmallVec<[Page; 2]>),
-    /// From a node: these are, and the last section was not large.
-    Small(SmallVec<[Page; 2]>),
-    /// From a node: it was, and stored to these.
+    /// No pages are usual, and the last section was not large.
+    Small,
+    /// It was, and stored to these.
     Large(PageMap),
 }
 
