@@ -231,7 +231,7 @@ static void idles(void) {
     CHECK(pthread_join(thread, NULL) == 0);
 }
 
-enum { NOISE_WORDS = 3 << 18 };
+enum { NOISE_WORDS = 1 << 20 };
 static unsigned long noise[NOISE_WORDS];
 
 static void *sum_noise(void *unused) {
