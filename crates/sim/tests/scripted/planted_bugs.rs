@@ -14,6 +14,7 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::bindings::*;
+use crate::carried::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
@@ -60,6 +61,10 @@ catches! {
     never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
     unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
+    debt_without_a_gap: CarriedDebtLeavesNoGap by a_token_does_not_wait_for_the_debts_that_it_carries saying "wrong byte",
+    dropped_debt: CarriedDebtDropped by a_third_node_passes_them_on_with_another_mutex saying "wrong byte",
+    unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
+    unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",
     early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
