@@ -188,3 +188,38 @@ fn news_that_goes_from_lock_to_lock_is_true_where_tokens_carry_debts() {
     assert!(debts_carried("--run-ahead --link 1ms") > 0);
     assert!(debts_carried("--on-failure restart --checkpoint-every 300ms --link 1ms") > 0);
 }
+
+/// Runs a program whose cells of two bytes each have a lock, and gives the share of its sections that were loose.
+#[track_caller]
+fn loose_with_small_cells(sandbox: &Sandbox, options: &str, habit: &str) -> f64 {
+    let common = "--nodes 3 --failure-timeout 1h --report report";
+    let job = sandbox.run(&format!("run {common} {options} -- ./small_cells {habit} 6 800"));
+    assert!(job.status.success() && job.stdout == "RIGHT\n" && !job.stderr.contains("data race"), "{job:?}");
+    let report: Value = serde_json::from_slice(&fs::read(sandbox.path("report")).unwrap()).unwrap();
+    assert!(report["counters"]["bookings"].as_u64().unwrap() > 0, "no page was sealed: {report}");
+    report["counters"]["loose_releases"].as_f64().unwrap() / report["sections"].as_f64().unwrap()
+}
+
+fn small_cells() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile_marked("tests/programs/small_cells.c", &[]);
+    sandbox
+}
+
+/// With spans alone, three quarters would be loose.
+#[test]
+fn cells_of_two_bytes_are_bound_among_cells_that_have_no_lock() {
+    let sandbox = small_cells();
+    for options in ["--on-failure continue", "--on-failure restart --checkpoint-every 300ms"] {
+        let loose = loose_with_small_cells(&sandbox, options, "plain");
+        assert!(loose < 0.4, "{options}: {loose} of the sections were loose");
+    }
+}
+
+#[test]
+fn and_are_seen_without_their_locks() {
+    let sandbox = small_cells();
+    loose_with_small_cells(&sandbox, "--on-failure continue", "retire");
+    loose_with_small_cells(&sandbox, "--run-ahead", "retire");
+    loose_with_small_cells(&sandbox, "--on-failure restart --checkpoint-every 300ms", "phases");
+}

@@ -75,6 +75,17 @@ pub struct Binding {
     pub span: Span,
 }
 
+impl Binding {
+    /// Says that these pages are [sealed](super::cell). It has no byte and no lock, so that other pages' answers need no field for that.
+    pub(crate) fn seal(pages: PageSet) -> Self {
+        Self { lock: LockId(Address(0)), pages, span: Span { start: 0, end: 0 } }
+    }
+
+    pub(crate) fn is_seal(self) -> bool {
+        self == Self::seal(self.pages)
+    }
+}
+
 /// A node's suggestion that some bytes be bound, since sections write them. The home may bind their whole page, or nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Proposal {

@@ -143,7 +143,8 @@ impl ToPageUser {
             Self::Sharing(ToSharer::Resume(resume)) => resume.time.is_well_formed(),
             Self::Claimed(claimed) => claimed.time.is_well_formed(),
             Self::Fetched(Fetched { changes, bindings, .. }) => {
-                is_of(block, changes) && bindings.iter().all(|binding| binding.span.is_sound())
+                is_of(block, changes)
+                    && bindings.iter().all(|binding| binding.span.is_sound() || binding.is_seal())
             }
             Self::Cells(_, news) => news.iter().flat_map(|it| &it.cells).all(Cell::is_sound),
             Self::Lost { page, .. } => page.block() == block,

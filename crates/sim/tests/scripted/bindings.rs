@@ -417,7 +417,12 @@ pub fn a_lock_with_many_bound_blocks_opens_only_those_that_are_used() {
         loose == 0 && followed < 2 * BLOCKS,
         "20 hand-overs looked at {followed} blocks, and {loose} were loose"
     );
-    story.writes(12, it.mutex, it.flag, 9);
-    story.reads(4, it.mutex, it.flag);
-    assert_eq!(story.gets(4, word(7)), 114);
+    for (reader, writer, block) in [(4, 12, 20), (12, 4, 30)] {
+        for (worker, value) in [(reader, 1), (writer, 2), (reader, 3), (writer, 4)] {
+            story.writes(worker, it.guard, word(block), value);
+        }
+        story.writes(writer, it.mutex, it.flag, block);
+        story.reads(reader, it.mutex, it.flag);
+        assert_eq!(story.gets(reader, word(block)), 4);
+    }
 }

@@ -1,11 +1,12 @@
 //! Counters of two bytes that each have a lock, on a page that comes to be sealed. The oracle judges every load.
 
-use crate::story::{Story, after};
+use crate::story::{Story, after, read};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::{OnFailure, Regime, SHARED_BASE};
 use lockclock_sim::program::Thread;
+use std::time::Duration;
 
 const WORKERS: u32 = 4;
 /// More than a page can have spans. The rows after these are left for the stories.
@@ -247,6 +248,19 @@ pub fn a_node_s_own_cell_is_seen_by_another() {
     assert_eq!(scene.gets(2, SPARE), 0x0101);
 }
 
+#[test]
+fn a_biased_lock_does_not_carry_such_a_cell() {
+    let mut scene = Scene::new(Regime::RunAhead);
+    let costs = scene.costs(|scene| {
+        for _ in 0..20 {
+            scene.adds(1, &[], &[SPARE]);
+            scene.adds(1, &[0], &[0]);
+            scene.story.settle();
+        }
+    });
+    assert_eq!(costs, [0, 0, 1, 0]);
+}
+
 /// Two nodes have read the spare cell with no lock. One then adds to it under these locks, and the other must see that.
 fn shared_cell_is_seen(locked: &[u64]) {
     let mut scene = scene();
@@ -261,6 +275,25 @@ fn shared_cell_is_seen(locked: &[u64]) {
 #[test]
 pub fn so_is_each_later_store_there() {
     shared_cell_is_seen(&[]);
+}
+
+#[test]
+pub fn and_the_next_unlock_waits_for_its_notices() {
+    let mut scene = scene();
+    [1, 2, 1].into_iter().for_each(|worker| _ = scene.gets(worker, SPARE));
+    scene.adds(1, &[], &[SPARE]);
+    let (column, flag) = (scene.column, scene.story.page_at(&[0]));
+    let mutex = scene.story.lock_at(&[0, 3], flag);
+    scene.story.cut(4, 2);
+    scene.story.starts(1, async move |t| _ = read(&t, mutex, flag).await);
+    scene.story.world.run_for(Duration::from_millis(2));
+    let reader = scene.story.starts(2, async move |t| {
+        read(&t, mutex, flag).await;
+        column.get(&t, SPARE).await
+    });
+    scene.story.settle();
+    scene.story.world.mend();
+    assert_eq!(scene.story.finishes(reader), 0x0101);
 }
 
 #[test]
@@ -305,7 +338,8 @@ fn a_constant_that_all_sections_read_costs_one_breach() {
     };
     let costs = scene.costs(go_round);
     assert!(matches!(costs, [..10, ..30, ..20, 1]), "{costs:?}");
-    assert_eq!(scene.costs(go_round), [0; 4]);
+    // The first of those releases' debts may be paid only now.
+    assert!(matches!(scene.costs(go_round), [0, ..=4, 0, 0]));
 }
 
 #[test]

@@ -36,7 +36,6 @@ pub fn an_owner_s_admission_may_overtake_a_fetch_that_brings_only_what_a_frame_l
             version,
             invited: PageSet::NONE,
             bindings: Vec::new(),
-            sealed: PageSet::NONE,
             changes: (&changes).into(),
         };
         tell(engine, home, ToPageUser::Fetched(fetched));

@@ -75,7 +75,7 @@ catches! {
     shared_cell: SharedCellUnnoticed by so_is_each_later_store_there saying "wrong byte",
     newly_shared_cell: CellSharedWithoutNotice by a_node_s_own_cell_is_seen_by_another saying "wrong byte",
     late_notices: RoundLeavesCellsUnnoticed by a_round_sends_the_notices_that_were_left_out saying "wrong byte",
-    store_in_cells: StoreInCellsNotPassedOn by so_is_each_later_store_there saying "wrong byte",
+    store_in_cells: StoreInCellsNotPassedOn by and_the_next_unlock_waits_for_its_notices saying "wrong byte",
     old_inquiry: OldInquiryTrusted by a_cell_that_another_node_has_booked_since_is_not_taken_for_free saying "wrong byte",
     hasty_booking: BookingOfAnothersCellNotAwaited by nor_is_one_that_is_known_to_be_another_s saying "wrong byte",
     opened_late: PageOpenedLateOutstaysItsToken by a_lock_with_many_bound_blocks_opens_only_those_that_are_used saying "wrong byte",

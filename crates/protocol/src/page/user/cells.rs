@@ -122,6 +122,24 @@ impl PageUser {
             .is_some_and(|it| it.answered > synchronised && it.cells.meeting(span).all(is_fit))
     }
 
+    /// A worker that can still read a copy from before the seal takes no window, and its store would be a breach. It asks again without that.
+    pub(super) fn take_back_unsealed_copy(
+        &mut self,
+        worker: WorkerId,
+        fault: &Fault,
+        cx: &mut Context,
+    ) -> Option<Done> {
+        let page = fault.page();
+        let is_sealed =
+            !fault.takes_window && worker != WorkerId::CHECKPOINTER && self.sealed(page).is_some();
+        if !is_sealed || !self.granted_to(worker, page.block()).contains(page) {
+            return None;
+        }
+        self.accounts.press(worker);
+        Some(self.take_back(worker, false, cx))
+            .filter(|done| !done.stale.is_empty() || !done.closed.is_empty())
+    }
+
     /// Serves a fault on a sealed page, as far as it can be yet. If it goes on instead, the page must be breached.
     pub(super) fn use_cells(
         &mut self,
@@ -149,9 +167,8 @@ impl PageUser {
     /// Whether a worker has asked for the whole page, or comes to its start from the one before, which it has had whole.
     pub(super) fn is_scanning(&self, worker: WorkerId, fault: &Fault) -> bool {
         let (page, before) = (fault.page(), Page(fault.page().0 - 1));
-        let reader = self.blocks.get(&before.block()).and_then(|cached| cached.find_reader(worker));
-        let goes_on =
-            fault.address.offset() < SCANNED_FIRST && reader.is_some_and(|it| it.granted.contains(before));
+        let goes_on = fault.address.offset() < SCANNED_FIRST
+            && self.granted_to(worker, before.block()).contains(before);
         let is_after_cells = self.blocks[&page.block()].bound.was_sealed.contains(before);
         (goes_on && is_after_cells && matches!(fault.need, Need::Unlocked(_)))
             || self.blocks[&page.block()].bound.breaching.contains(page)
@@ -234,7 +251,8 @@ impl PageUser {
         false
     }
 
-    /// Takes the stores that a worker has made in windows, outside any section. They count as written now.
+    /// Takes the stores that a worker has made in windows, outside any section. They count as written now, and leave at once, or else the
+    /// next release on their pages would carry them, and be loose.
     pub fn store_in_cells(&mut self, changes: &Changes, cx: &mut Context) {
         cx.time = cx.time.max(changes.latest());
         let stamp = cx.next_stamp();
@@ -243,5 +261,6 @@ impl PageUser {
             stored.runs().for_each(|(at, run)| _ = diff.merge(&PageDiff::written(at, run, stamp)));
             self.merge_unlocked(page, diff, cx);
         }
+        changes.pages().for_each(|page| self.send_unpublished(page.block(), cx));
     }
 }

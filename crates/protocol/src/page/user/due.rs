@@ -28,7 +28,7 @@ struct Due {
 pub(super) struct Dues(BTreeMap<WorkerId, Due>);
 
 impl PageUser {
-    fn granted_to(&self, worker: WorkerId, block: Block) -> PageSet {
+    pub(super) fn granted_to(&self, worker: WorkerId, block: Block) -> PageSet {
         let reader = self.blocks.get(&block).and_then(|cached| cached.find_reader(worker));
         reader.map_or(PageSet::NONE, |reader| reader.granted)
     }
