@@ -212,7 +212,7 @@ fn cells_of_two_bytes_are_bound_among_cells_that_have_no_lock() {
     let sandbox = small_cells();
     for options in ["--on-failure continue", "--on-failure restart --checkpoint-every 300ms"] {
         let loose = loose_with_small_cells(&sandbox, options, "plain");
-        assert!(loose < 0.4, "{options}: {loose} of the sections were loose");
+        assert!(loose < 0.2, "{options}: {loose} of the sections were loose");
     }
 }
 
