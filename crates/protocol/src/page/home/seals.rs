@@ -21,6 +21,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A page of records that are at least so far apart has room for all their spans.
 const CLOSE_BYTES: u16 = 32;
+/// No kind of lock is larger.
+const MUTEX_BYTES: u64 = 64;
 /// The small proposals of a page that are remembered. Of so many random ones among close cells, two are usually close.
 const MOST_SAMPLES: usize = 16;
 /// The bytes that a page may turn out to share among its sections, each at the cost of a breach.
@@ -34,11 +36,32 @@ fn crowd(limits: &Limits) -> usize {
     (limits.spans_per_page / 16).max(2)
 }
 
+/// Where one lock has proposed a small span.
+#[derive(Clone, Copy)]
+struct Sample {
+    /// The parts of a read-write lock differ only in bits that no address has, and count as one.
+    lock: u64,
+    start: u64,
+}
+
+impl Sample {
+    /// The end of one large record lies close to the start of the next. If that has its mutex there, the mutexes tell how far apart they are.
+    fn is_close(self, other: Self) -> bool {
+        let has_mutex = |it: Self| it.start.abs_diff(it.lock) < MUTEX_BYTES;
+        let distance = if has_mutex(self) || has_mutex(other) {
+            self.lock.abs_diff(other.lock)
+        } else {
+            self.start.abs_diff(other.start)
+        };
+        (1..CLOSE_BYTES.into()).contains(&distance)
+    }
+}
+
 /// What is known of a page that is sealed, has been, or may come to be.
 #[derive(Default)]
 struct Seal {
-    /// Where the last few locks' small spans begin.
-    samples: SmallVec<[(LockId, u16); 1]>,
+    /// The last few locks' small spans.
+    samples: SmallVec<[Sample; 1]>,
     cells: Cells,
     /// The first byte of the cell that each version has changed. A cell changes only a few times.
     changes: Vec<u16>,
@@ -68,9 +91,7 @@ pub(super) struct Seals {
 
 impl Seal {
     fn is_crowded(&self, limits: &Limits) -> bool {
-        let is_close = |&(_, one): &(LockId, u16)| {
-            self.samples.iter().any(|&(_, other)| (1..CLOSE_BYTES).contains(&one.wrapping_sub(other)))
-        };
+        let is_close = |one: &Sample| self.samples.iter().any(|&other| one.is_close(other));
         self.samples.len() >= crowd(limits) && self.samples.iter().any(is_close)
     }
 
@@ -160,16 +181,18 @@ impl Seals {
             seal.refusals = refusals;
             return false;
         }
-        seal.samples.retain(|(other, _)| *other != lock);
+        let sample =
+            Sample { lock: lock.0.0 % Page::END.start().0, start: page.start().0 + u64::from(span.start) };
+        seal.samples.retain(|other| other.lock != sample.lock);
         seal.samples.truncate(MOST_SAMPLES - 1);
-        seal.samples.insert(0, (lock, span.start));
+        seal.samples.insert(0, sample);
         // A block that has one such page probably holds the rest of its array.
         seal.is_crowded(limits) || (seal.samples.len() > 1 && self.has_crowds)
     }
 
-    /// Whether spans would be of no use on a page, since only a few of its locks could have one.
+    /// Whether spans would be of no use on a page, since only a few of its locks could have one. Seals that keep failing cast doubt on that.
     pub fn is_crowded(&self, page: Page, limits: &Limits) -> bool {
-        self.known.get(&page).is_some_and(|seal| seal.is_crowded(limits))
+        self.known.get(&page).is_some_and(|seal| seal.doubt < 2 && seal.is_crowded(limits))
     }
 
     pub fn seal(&mut self, page: Page) {
