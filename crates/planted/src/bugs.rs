@@ -246,6 +246,10 @@ pub enum Bug {
     EarlyGrantOutlastsAcquire,
     /// A section that waits near a page's edge never sends for the neighbouring page.
     StraddlingRecordWaitsTwice,
+    /// The pages of a working set go into the image only at their faults.
+    FetchedPagesStayOutOfImage,
+    /// A token is kept for a revisit, though other nodes always take it first.
+    TokenKeptInVain,
     /// A merge takes every byte that it is given, whatever the stamps say.
     StampIgnored,
     /// A sweep forgets a token that was used again after the write-back began.

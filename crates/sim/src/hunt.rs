@@ -166,6 +166,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DoublePassCountedTwice,
     Bug::VoidedPagesAwaitTheirFaults,
     Bug::WaiterFetchesNothing,
+    Bug::FetchedPagesStayOutOfImage,
+    Bug::TokenKeptInVain,
     Bug::StraddlingRecordWaitsTwice,
     Bug::UsualPagesFetchedOneByOne,
     Bug::TokenForgetsUsualPages,

@@ -75,6 +75,7 @@ catches! {
     late_grant: ValidPageAwaitsItsFault by a_page_that_has_come_serves_though_it_goes_stale_before_its_fault saying "page by page",
     lasting_grant: EarlyGrantOutlastsAcquire by but_not_beyond_the_next_acquire saying "wrong byte",
     straddling: StraddlingRecordWaitsTwice by a_record_that_straddles_two_pages_is_waited_for_once saying "page by page",
+    unready_pages: FetchedPagesStayOutOfImage by and_its_holder_seldom_has_to_ask_its_node_for_a_page saying "page by page",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",

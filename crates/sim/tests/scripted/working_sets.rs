@@ -63,6 +63,8 @@ struct Cost {
     /// Of locks, that nodes were sent.
     bytes: f64,
     pages: f64,
+    /// Those that came to the node.
+    faults: f64,
 }
 
 fn story(regime: Regime) -> Story {
@@ -77,7 +79,7 @@ fn story(regime: Regime) -> Story {
 fn run(story: &mut Story, program: Program, sections: u32, rounds: u64) -> Cost {
     let counts = |story: &Story| {
         let waits = story.total(|it| it.awaited_waits.for_pages() + it.quiet_waits.for_pages());
-        [waits, story.total(|it| it.received_bytes), story.total(|it| it.pages_fetched)]
+        [waits, story.total(|it| it.received_bytes), story.total(|it| it.pages_fetched), story.total(|it| it.faults)]
     };
     let (before, first, all) = (counts(story), story.total(|it| it.sections), u64::from(sections * WORKERS));
     for worker in 0..WORKERS {
@@ -96,8 +98,8 @@ fn run(story: &mut Story, program: Program, sections: u32, rounds: u64) -> Cost 
     }
     story.until("all are done", |world| (0..WORKERS).all(|it| world.is_idle(WorkerId(it))));
     let now = counts(story);
-    let [waits, bytes, pages] = [0, 1, 2].map(|it| (now[it] - before[it]) as f64 / all as f64);
-    Cost { waits, bytes, pages }
+    let [waits, bytes, pages, faults] = [0, 1, 2, 3].map(|it| (now[it] - before[it]) as f64 / all as f64);
+    Cost { waits, bytes, pages, faults }
 }
 
 fn costs(program: Program, rounds: u64) -> [Cost; 2] {
@@ -129,6 +131,12 @@ pub fn also_those_that_a_write_back_has_voided() {
 #[test]
 fn so_it_is_with_a_ring_that_sections_look_back_into() {
     [0, 20].into_iter().for_each(|rounds| waits_less_than(0.05, Program::Ring { looks_back: true }, rounds));
+}
+
+#[test]
+pub fn and_its_holder_seldom_has_to_ask_its_node_for_a_page() {
+    let costs = costs(Program::Ring { looks_back: true }, 0);
+    assert!(costs.iter().all(|cost| cost.faults < 0.3), "holders ask page by page");
 }
 
 #[test]

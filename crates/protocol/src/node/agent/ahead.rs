@@ -15,6 +15,7 @@ impl Agent {
         let Some(Wanted { pages, appended }) = self.locks.take_wanted(lock) else { return };
         appended.into_iter().for_each(|pages| self.pages.bring_to_write(pages, cx));
         self.pages.bring_up_to_date(pages.blocks(), cx);
+        self.pages.make_ready(&pages, cx);
     }
 
     /// A write notice has voided these pages. Those that a waiter will need come back before its token does.

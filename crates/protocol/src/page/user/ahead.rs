@@ -3,7 +3,7 @@
 use super::PageUser;
 use super::state::State::{Absent, Shared};
 use crate::context::Context;
-use lockclock_memory::{Block, Page, PageSet};
+use lockclock_memory::{Block, Page, PageMap, PageSet};
 use std::ops::Range;
 
 /// A node that has borrowed so many of a block's pages takes it for a table, of which sections will look up all.
@@ -26,7 +26,24 @@ impl PageUser {
         }
     }
 
-    /// The same for pages that sections are about to write. Their owners give them up.
+    /// Puts those of these pages that are valid into the image. A worker is then granted all of a block's at its first fault there,
+    /// where each would otherwise cost its holder a request.
+    pub fn make_ready(&mut self, pages: &PageMap, cx: &mut Context) {
+        planted::bug!(FetchedPagesStayOutOfImage => return);
+        if !self.may_guess(cx) {
+            return;
+        }
+        for (block, pages) in pages.blocks() {
+            let cached = self.block(block);
+            let pages = pages & cached.whole() & !cached.imaged;
+            if !pages.is_empty() {
+                self.fill_image(block, pages, cx);
+                self.recharge(block, cx);
+            }
+        }
+    }
+
+    /// Asks for pages that sections are about to write. Their owners give them up.
     pub fn bring_to_write(&mut self, pages: Range<Page>, cx: &mut Context) {
         if self.may_guess(cx) {
             Block::covering(pages)
