@@ -14,6 +14,10 @@ impl Habit {
         self.0 != 0
     }
 
+    pub fn is_frequent(&self) -> bool {
+        self.0.count_ones() > u16::BITS / 4
+    }
+
     pub fn is_usual(&self) -> bool {
         self.0.count_ones() > u16::BITS / 2
     }
