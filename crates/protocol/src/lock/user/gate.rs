@@ -38,12 +38,11 @@ impl LockUser {
         opened
     }
 
-    /// A worker's only lock, with its clock, if the debts of such sections have to be paid and nobody waits for this one.
+    /// A worker's only lock, with its clock, if the debts of such sections have to be paid.
     pub fn passing_lock(&self, worker: WorkerId, cx: &Context) -> Option<(LockId, Clock)> {
         let [held] = &self.sections.get(&worker)?.held[..] else { return None };
         let token = &self.tokens[&held.lock];
-        let is_passing = token.is_unwanted() && token.large.is_empty();
-        (is_passing && would_pay(token.stays(), cx)).then(|| (held.lock, token.releases.clock()))
+        (token.large.is_empty() && would_pay(token.stays(), cx)).then(|| (held.lock, token.releases.clock()))
     }
 
     /// Whether a worker waits for such a lock, which is new to this node, and its section will probably write the page that it lies on.
