@@ -35,6 +35,13 @@ fn divisor_of(one: i64, other: i64) -> i64 {
 }
 
 impl Field {
+    /// Sections may each write another part of it, as they do of a row of tallies.
+    fn widen(&mut self, offset: i64, length: i64) {
+        let end = (self.offset + self.length).max(offset + length);
+        self.offset = self.offset.min(offset);
+        self.length = end - self.offset;
+    }
+
     /// Records that lie at any distance, as on a heap, soon make a stride that is too short to hold one.
     fn is_believed_of(&self, lock: i64) -> bool {
         let record = (self.offset + self.length).max(LEAST_MUTEX_BYTES) - self.offset.min(0);
@@ -66,7 +73,9 @@ impl Arrays {
         if span.start == 0 || span.end == Span::WHOLE.end || !(-PAGE..PAGE).contains(&offset) {
             return;
         }
-        if let Some(field) = self.0.iter_mut().find(|it| (it.offset, it.length) == (offset, length)) {
+        let overlaps = |it: &&mut Field| it.offset < offset + length && offset < it.offset + it.length;
+        if let Some(field) = self.0.iter_mut().find(overlaps) {
+            field.widen(offset, length);
             field.stride = divisor_of(field.stride, lock - field.origin);
             field.witnesses = field.witnesses.saturating_add(u8::from(lock != field.origin));
             return;
@@ -112,6 +121,18 @@ mod tests {
         assert_eq!(spans.len(), 13);
         assert_eq!(spans[0], (lock(12), Span { start: 0, end: 168 }));
         assert_eq!(spans[12], (lock(24), Span { start: 3784, end: 4096 }));
+    }
+
+    #[test]
+    fn a_field_is_all_that_sections_have_written_of_it() {
+        let mut arrays = Arrays::default();
+        for (record, length) in [(1, 8), (2, 24), (7, 12)] {
+            let (lock, start) = (Address(BASE + 64 * record), 64 * record as u16 + 40);
+            let span = Span { start, end: start + length };
+            arrays.learn(&Proposal { page: lock.page(), lock: LockId(lock), span, clock: Clock::ZERO });
+        }
+        let spans = arrays.guess(Address(BASE).page(), LockId(Address(BASE)));
+        assert_eq!((spans.len(), spans[0].1), (64, Span { start: 40, end: 64 }));
     }
 
     #[test]
