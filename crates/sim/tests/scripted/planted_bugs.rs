@@ -47,6 +47,7 @@ use crate::spills::*;
 use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
+use crate::turns::*;
 use crate::undo_log::*;
 use crate::usual_pages::*;
 use crate::windows::*;
@@ -76,6 +77,7 @@ catches! {
     lasting_grant: EarlyGrantOutlastsAcquire by but_not_beyond_the_next_acquire saying "wrong byte",
     straddling: StraddlingRecordWaitsTwice by a_record_that_straddles_two_pages_is_waited_for_once saying "page by page",
     unready_pages: FetchedPagesStayOutOfImage by and_its_holder_seldom_has_to_ask_its_node_for_a_page saying "page by page",
+    kept_in_vain: TokenKeptInVain by a_token_that_others_always_take_first_goes_home_and_costs_each_two_hops saying "a hop more",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",

@@ -2,7 +2,9 @@
 
 use crate::story::{Errand, Story, write};
 use lockclock_memory::Address;
+use lockclock_protocol::job::Consistency;
 use lockclock_protocol::{LockId, WorkerId};
+use lockclock_sim::Weather;
 use std::ops::Range;
 
 #[test]
@@ -89,4 +91,19 @@ fn they_have_their_turns_though_the_node_that_said_so_dies() {
     story.crash(0);
     story.finishes(first);
     assert_eq!(story.does(13, async move |t| t.get(x).await), 6);
+}
+
+#[test]
+pub fn a_token_that_others_always_take_first_goes_home_and_costs_each_two_hops() {
+    let mut story =
+        Story::with(4, 4, |setup| (setup.job.consistency, setup.mortal) = (Consistency::Entry, false));
+    let x = story.page_at(&[3]);
+    let lock = story.lock_at(&[3], x);
+    for turn in 0..60 {
+        story.writes(turn % 3, lock, x, turn.into());
+        story.settle();
+    }
+    let asked = story.world.now();
+    story.does(0, async move |t| t.lock(lock).await);
+    assert_eq!(story.world.now() - asked, 2 * Weather::STILL.latency, "it takes a hop more");
 }

@@ -2,8 +2,8 @@
 
 use crate::story::{Story, after};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::job::{OnFailure, Regime, SHARED_BASE};
-use lockclock_protocol::{Limits, LockId, WorkerId};
+use lockclock_protocol::job::{Lack, OnFailure, Regime, SHARED_BASE};
+use lockclock_protocol::{Limits, LockId, Slot, WorkerId};
 use lockclock_sim::program::Thread;
 use lockclock_sim::{Dice, Weather};
 
@@ -79,7 +79,12 @@ fn story(regime: Regime) -> Story {
 fn run(story: &mut Story, program: Program, sections: u32, rounds: u64) -> Cost {
     let counts = |story: &Story| {
         let waits = story.total(|it| it.awaited_waits.for_pages() + it.quiet_waits.for_pages());
-        [waits, story.total(|it| it.received_bytes), story.total(|it| it.pages_fetched), story.total(|it| it.faults)]
+        [
+            waits,
+            story.total(|it| it.received_bytes),
+            story.total(|it| it.pages_fetched),
+            story.total(|it| it.faults),
+        ]
     };
     let (before, first, all) = (counts(story), story.total(|it| it.sections), u64::from(sections * WORKERS));
     for worker in 0..WORKERS {
@@ -136,7 +141,15 @@ fn so_it_is_with_a_ring_that_sections_look_back_into() {
 #[test]
 pub fn and_its_holder_seldom_has_to_ask_its_node_for_a_page() {
     let costs = costs(Program::Ring { looks_back: true }, 0);
-    assert!(costs.iter().all(|cost| cost.faults < 0.3), "holders ask page by page");
+    assert!(costs.iter().all(|cost| cost.faults < 0.05), "holders ask page by page");
+}
+
+#[test]
+fn a_machine_that_wants_room_for_checkpoints_still_fetches_ahead() {
+    let mut story = story(Regime::RunAhead);
+    (0..MACHINES).for_each(|it| story.world.lack(Slot(it), Lack { wanted: 1 << 20, ..Lack::default() }));
+    run(&mut story, PATCHES, 8, 0);
+    assert!(run(&mut story, PATCHES, 40, 8).waits < 0.04, "holders wait for pages");
 }
 
 #[test]

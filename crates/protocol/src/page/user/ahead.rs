@@ -10,9 +10,10 @@ use std::ops::Range;
 const PROVING_LOANS: usize = 2;
 
 impl PageUser {
-    /// Whether there is room for pages that may not be used. With `--cache`, they would displace some that are.
+    /// Whether there is room for pages that may not be used. With `--cache`, they would displace some that are. They are too few to
+    /// matter to a machine that only wants room for checkpoints.
     fn may_guess(&self, cx: &Context) -> bool {
-        cx.job.cache.is_none() && self.may_look_ahead(cx)
+        cx.job.cache.is_none() && !self.needs_memory()
     }
 
     /// Asks for all that these pages lack.

@@ -271,6 +271,11 @@ impl PageUser {
         self.cache.needed().max(self.to_spill(cx)) >= self.cache.window(cx) && self.is_link_full(cx)
     }
 
+    /// Whether the machine must have some back.
+    pub(super) fn needs_memory(&self) -> bool {
+        self.cache.holds || self.cache.needed() > 0
+    }
+
     /// Whether memory may be made ready ahead of a worker. That takes tens of megabytes for each, which no hold could stop.
     pub(super) fn may_look_ahead(&self, cx: &Context) -> bool {
         !self.cache.is_tight && (self.cache.dispensable == 0 || self.cache.is_spreading(cx))
