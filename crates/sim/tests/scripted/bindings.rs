@@ -417,6 +417,8 @@ pub fn a_lock_with_many_bound_blocks_opens_only_those_that_are_used() {
         loose == 0 && followed < 2 * BLOCKS,
         "20 hand-overs looked at {followed} blocks, and {loose} were loose"
     );
+    // An old debt's write-back would bring the new bytes too.
+    story.meet_with_round(&[4, 12]);
     for (reader, writer, block) in [(4, 12, 20), (12, 4, 30)] {
         for (worker, value) in [(reader, 1), (writer, 2), (reader, 3), (writer, 4)] {
             story.writes(worker, it.guard, word(block), value);
