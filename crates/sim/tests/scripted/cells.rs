@@ -338,8 +338,10 @@ fn a_constant_that_all_sections_read_costs_one_breach() {
     };
     let costs = scene.costs(go_round);
     assert!(matches!(costs, [..10, ..30, ..20, 1]), "{costs:?}");
-    // The first of those releases' debts may be paid only now.
-    assert!(matches!(scene.costs(go_round), [0, ..=4, 0, 0]));
+    // That pays the debts of those releases, after which each node fetches the page once.
+    scene.story.meet_with_round(&[0, 1, 2, 3]);
+    let costs = scene.costs(go_round);
+    assert!(matches!(costs, [0, ..=4, 0, 0]), "{costs:?}");
 }
 
 #[test]
