@@ -2,7 +2,7 @@
 //! subscribing and moving. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
 
 use crate::story::{Story, after};
-use lockclock_memory::Address;
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use lockclock_protocol::Epoch;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::OnFailure;
@@ -40,6 +40,23 @@ fn what_nobody_else_reads_is_never_sent() {
         story.meet(&[2, 3, 4]);
     }
     assert_eq!(story.total(|it| it.published_bytes + it.pages_lent + it.pages_surrendered), 0);
+}
+
+#[test]
+fn a_worker_that_fills_its_share_borrows_little_of_its_neighbours() {
+    const SHARE: u64 = 16 * BLOCK_PAGES;
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let start = story.page_at(&[0]);
+    for (worker, first) in [(4, SHARE), (2, 0)] {
+        story.does(worker, async move |t| {
+            for page in first..first + SHARE {
+                t.set(after(start, page * PAGE_SIZE as u64), 1).await;
+            }
+        });
+        story.settle();
+    }
+    let lent = story.total(|it| it.pages_lent);
+    assert!(lent <= BLOCK_PAGES, "{lent}");
 }
 
 #[test]
