@@ -2,8 +2,9 @@
 
 use crate::store::{Extent, LockBytes, LockUpdate, ReleaseBatch};
 use crate::{LockId, NodeId};
-use lockclock_memory::{Block, Clock, PageMap, PageSet};
+use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Counts a node's requests for tokens, so that word of an earlier one is recognised. It takes three bytes on the
@@ -109,9 +110,8 @@ pub enum ToLockUser {
         loose: Clock,
         /// Keep it until somebody else asks.
         keep: bool,
-        /// The pages that its last section stored to, if that was large. The receiver will probably want them. A home
-        /// does not know.
-        large: Option<PageMap>,
+        /// The pages that the next section will probably want.
+        outlook: Outlook,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),
@@ -146,6 +146,19 @@ pub struct CarriedDebt {
     pub through: Clock,
     /// All the pages that they have changed.
     pub pages: Vec<Extent>,
+}
+
+/// What a token's sender knows of the pages that its sections use.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outlook {
+    /// Nothing. A home does not know whether sections are large.
+    Unknown,
+    /// They usually change these, whose bytes may have been written back.
+    Usual(SmallVec<[Page; 2]>),
+    /// No pages are usual, and the last section was not large.
+    Small,
+    /// It was, and stored to these.
+    Large(PageMap),
 }
 
 /// The node that gets a token next.
