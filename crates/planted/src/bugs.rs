@@ -516,6 +516,8 @@ pub enum Bug {
     LogDroppedUnbarred,
     /// Only the initiator has the output that a checkpoint sends ahead of its manifest.
     OutputPiecesNotKept,
+    /// A worker that fills fresh memory has its node borrow what another owns further on.
+    FillingBorrowsAhead,
     /// After it has dropped its checkpoint, the next lacks the pages that have not changed.
     DroppedPagesForgotten,
     /// It drops the parcels of a draft too, and goes on with that attempt.

@@ -135,6 +135,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::LogHasNoBound,
     Bug::LogDroppedUnbarred,
     Bug::OutputPiecesNotKept,
+    Bug::FillingBorrowsAhead,
     Bug::BiasedUnlockPassesNothingOn,
     Bug::BindingServedEarly,
     Bug::BreachMissesNestedBytes,

@@ -43,7 +43,7 @@ fn what_nobody_else_reads_is_never_sent() {
 }
 
 #[test]
-fn a_worker_that_fills_its_share_borrows_little_of_its_neighbours() {
+pub fn a_worker_that_fills_its_share_borrows_little_of_its_neighbours() {
     const SHARE: u64 = 16 * BLOCK_PAGES;
     let mut story = Story::in_pairs(OnFailure::Stop);
     let start = story.page_at(&[0]);
@@ -56,7 +56,7 @@ fn a_worker_that_fills_its_share_borrows_little_of_its_neighbours() {
         story.settle();
     }
     let lent = story.total(|it| it.pages_lent);
-    assert!(lent <= BLOCK_PAGES, "{lent}");
+    assert!(lent <= BLOCK_PAGES, "{lent} pages are borrowed in vain");
 }
 
 #[test]

@@ -256,6 +256,7 @@ catches! {
     boundless_log: LogHasNoBound by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "outgrows its machine",
     unbarred_drop: LogDroppedUnbarred by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "has not been put back",
     lone_output: OutputPiecesNotKept by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "output",
+    vain_loans: FillingBorrowsAhead by a_worker_that_fills_its_share_borrows_little_of_its_neighbours saying "borrowed in vain",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
     dropped_draft: DraftDroppedWithCheckpoint by or_its_checkpoint_if_the_job_has_named_no_mode saying "wrong byte",
     needless_spills: SpillsForCheckpoints by nothing_is_spilled_to_leave_room_for_checkpoints saying "sooner than under",
