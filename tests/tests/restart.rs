@@ -1633,8 +1633,9 @@ fn a_job_that_does_not_fit_stops_once_and_says_what_it_needs() {
 fn drop_log(sandbox: &Sandbox, options: &str) -> Running {
     sandbox.compile("tests/programs/scratch_files.c", &[]);
     let job = start_cramped(sandbox, options);
-    job.eventually("its files", || job.stderr().contains("awaits go").then_some(()));
-    assert!(job.stderr().contains("changes to files has no more room"), "{}", job.stderr());
+    for words in ["awaits go", "changes to files has no more room"] {
+        job.eventually(words, || job.stderr().contains(words).then_some(()));
+    }
     job
 }
 

@@ -146,15 +146,16 @@ impl<D: Driver> Initiator<'_, D> {
             self.holdings.logged_at_refusal = Some(term.change(|state| state.run.logged)?);
             return Ok(());
         }
-        if !term.change(|state| state.is_barred())? {
-            self.tell_of(LOG_IS_FULL);
-        }
+        let was_barred = term.change(|state| state.is_barred())?;
         let must_bar = holdings.dropped_after.is_none();
         planted::bug!(LogDroppedUnbarred => let must_bar = false);
         if must_bar {
             self.bar(HAS_CHANGED).await?;
         }
         let _ = self.ask(Order::DropLog).await?;
+        if !was_barred {
+            self.tell_of(LOG_IS_FULL);
+        }
         self.holdings = Holdings {
             logged_at_failure: holdings.logged_at_failure.map(|_| 0),
             logged_at_refusal: None,
