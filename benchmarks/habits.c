@@ -3,11 +3,12 @@
 // 1. Rain. Each basin has a lock and a large map, and a few basins get most of the showers. A section wets one patch of one map.
 // 2. Tape. Hundreds of threads append to one circular tape under one lock. Each notes the time, looks up an earlier entry, and keeps tallies.
 // 3. Stock. Each depot has a lock, and one small cell in each of several columns. A section moves goods along one to three depots.
+//    With --traded 1 those also trade their cells, so that a cell's lock keeps changing.
 //
 // sections.h says what it prints, and section_costs.py runs it on emulated machines.
 #include "sections.h"
 
-static long basins = 6000, map_kb = 1536, tape_kb = 768, depots = 12000, clocked = 1;
+static long basins = 6000, map_kb = 1536, tape_kb = 768, depots = 12000, clocked = 1, traded;
 
 // ---- Rain
 
@@ -104,6 +105,7 @@ static long rows;
 static uint16_t *column[GOODS], *tariff;
 static uint32_t *visits;
 static pthread_mutex_t *gate;
+static struct { pthread_mutex_t lock; long shift; } *trader;  // with --traded, depot d has row d + shift
 
 static uint16_t *cell(long row, long good) { return &column[good][(row * (2 * good + 1) * 211 + good) % rows]; }
 
@@ -119,6 +121,14 @@ static void restock(Thread *t, long row) {
 
 static int ascending(const void *a, const void *b) { return *(const long *)a - *(const long *)b; }
 
+static pthread_mutex_t *lock_of(long depot) { return traded ? &trader[depot].lock : &gate[depot]; }
+static long row_of(long depot) { return traded ? depot + trader[depot].shift : depot; }
+
+static void trade(long one, long other) {
+    long first = row_of(one), second = row_of(other);
+    trader[one].shift = second - one, trader[other].shift = first - other;
+}
+
 static void deliver(Thread *t) {
     long route[LEGS], legs = roll(t, 3) ? 1 : 2 + roll(t, LEGS - 1), is_near_hub = roll(t, 5) < 2, count = 0;
     long first = is_near_hub ? (long)roll(t, HUBS) * 2 : (long)roll(t, depots);
@@ -129,11 +139,12 @@ static void deliver(Thread *t) {
     if (!roll(t, 6)) restock(t, depots + t->number);
 
     uint64_t asked = ticks();
-    for (long i = 0; i < count; i++) pthread_mutex_lock(&gate[route[i]]);
+    for (long i = 0; i < count; i++) pthread_mutex_lock(lock_of(route[i]));
     uint64_t granted = ticks();
-    for (long i = 0; i < count; i++) restock(t, route[i]);
+    for (long i = 0; i < count; i++) restock(t, row_of(route[i]));
+    if (traded) trade(route[0], route[count - 1]);
     uint64_t done = ticks();
-    for (long i = count; i--;) pthread_mutex_unlock(&gate[route[i]]);
+    for (long i = count; i--;) pthread_mutex_unlock(lock_of(route[i]));
     count_sections(t, count, asked, granted, done);
 }
 
@@ -144,8 +155,9 @@ static void begin_stock(void) {
     tariff = zeroed(rows * TARIFFS, sizeof *tariff);
     for (long i = 0; i < rows * TARIFFS; i++) tariff[i] = hash(seed + i);
     visits = zeroed(rows, sizeof *visits);
-    gate = zeroed(depots, sizeof *gate);
-    for (long d = 0; d < depots; d++) pthread_mutex_init(&gate[d], NULL);
+    if (traded) trader = zeroed(depots, sizeof *trader);
+    else gate = zeroed(depots, sizeof *gate);
+    for (long d = 0; d < depots; d++) pthread_mutex_init(lock_of(d), NULL);
 }
 
 static long end_stock(long *busiest) {
@@ -162,7 +174,7 @@ static long end_stock(long *busiest) {
 
 int main(int argc, char **argv) {
     parse(argc, argv, (Option[]){COMMON_OPTIONS, {"--basins", &basins}, {"--map-kb", &map_kb}, {"--tape-kb", &tape_kb},
-        {"--depots", &depots}, {"--clocked", &clocked}, {NULL, NULL}});
+        {"--depots", &depots}, {"--clocked", &clocked}, {"--traded", &traded}, {NULL, NULL}});
     require(basins > 0 && tape_kb > 0, "sizes are positive");
     static const Work works[] = {
         {"rain", begin_rain, rain, end_rain}, {"tape", begin_tape, record, end_tape}, {"stock", begin_stock, deliver, end_stock}};

@@ -23,6 +23,7 @@ BENCHMARKS = {
     "rain": ("habits", 4, "--work 1 --basins 300"),
     "tape": ("habits", 8, "--work 2"),
     "stock": ("habits", 4, "--work 3"),
+    "traded": ("habits", 4, "--work 3 --traded 1"),
     "tiles": ("chores", 4, "--work 1 --tiles 300"),
     "mail": ("chores", 8, "--work 2"),
     "bank": ("chores", 4, "--work 3"),
