@@ -283,6 +283,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::UnlockOvertakesUnlockedWrites,
     Bug::UnlockReturnsWhileCut,
     Bug::UnsavedBytesPublished,
+    Bug::UnsavedReleaseNamed,
     Bug::VotersShareRack,
     Bug::VotersStayInOneRack,
     Bug::WitnessDropsUnsaved,
