@@ -152,8 +152,6 @@ pub enum Bug {
     TokenForgetsItsDebt,
     /// A debt names only the last page that has changed in each block.
     DebtLeavesAPageUnnamed,
-    /// A token names a release that is not saved yet, in a job that would outlive its loss.
-    UnsavedReleaseNamed,
     /// A debt travels though it has changed more blocks than it names.
     DebtTravelsWithUnlistedPages,
     /// A debt names the pages that were written at its node, and not those that its lock's token told of.

@@ -283,7 +283,6 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::UnlockOvertakesUnlockedWrites,
     Bug::UnlockReturnsWhileCut,
     Bug::UnsavedBytesPublished,
-    Bug::UnsavedReleaseNamed,
     Bug::VotersShareRack,
     Bug::VotersStayInOneRack,
     Bug::WitnessDropsUnsaved,

@@ -77,8 +77,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         program.begin_with_ledgers(&mut dice);
     }
     if has_depots {
-        let regime = if dice.chance(25) { Regime::RunAhead } else { setup.job.regime };
-        (setup.job.regime, setup.job.consistency) = (regime, Consistency::Release);
+        (setup.job.regime, setup.job.consistency) = (Regime::RunAhead, Consistency::Release);
         program.begin_with_depots();
     }
     if has_reductions {

@@ -180,6 +180,11 @@ impl Job {
         self.consistency == Consistency::Release
     }
 
+    /// Whether a token may carry unpaid debts to its successor. No release that those name may be lost while the job goes on.
+    pub(crate) fn carries_debts(&self) -> bool {
+        self.keeps_debts() && self.runs_ahead()
+    }
+
     /// Whether an unlock returns while its save is still on the way.
     pub fn runs_ahead(&self) -> bool {
         self.regime == Regime::RunAhead

@@ -1,4 +1,4 @@
-//! Debts that travel with a token: what they pass on, and what a move of the token then costs.
+//! Debts that travel with a token, where unlocks run ahead: what they pass on, and what a move of the token then costs.
 
 use crate::debts::{Scene, scene};
 use crate::story::{Story, after, read, write};
@@ -40,51 +40,20 @@ fn hand_over<T: 'static>(
 
 #[test]
 pub fn a_token_does_not_wait_for_the_debts_that_it_carries() {
-    for regime in [Regime::RunAhead, Regime::Stop, OnFailure::Continue.into()] {
-        let (mut story, it) = unpayable(regime);
-        let follow = async move |t: Thread| (read(&t, it.mutex, it.flag).await, t.get(it.x).await);
-        assert_eq!(hand_over(&mut story, it, 4, follow), (1, 7));
-    }
-}
-
-/// Worker 13's release is still on its way when its neighbour unlocks the mutex, and dies with their machine.
-#[test]
-pub fn but_it_names_no_release_that_could_die_while_the_job_goes_on() {
-    let (mut story, it) = scene(OnFailure::Continue.into());
-    story.does(12, async move |t| t.lock(it.mutex).await);
-    story.does(13, async move |t| {
-        t.lock(it.guard).await;
-        t.set(it.x, 7).await;
-    });
-    let follower = story.blocks(4, async move |t| {
-        t.lock(it.mutex).await;
-        t.get(it.x).await;
-        t.unlock(it.mutex).await;
-    });
-    [0, 1, 3, 4, 5].into_iter().for_each(|machine| story.cut(6, machine));
-    story.starts(13, async move |t| t.unlock(it.guard).await);
-    story.settle();
-    story.starts(12, async move |t| t.unlock(it.mutex).await);
-    story.settle();
-    story.crash(6);
-    story.world.mend();
-    story.finishes(follower);
+    let (mut story, it) = unpayable(Regime::RunAhead);
+    let follow = async move |t: Thread| (read(&t, it.mutex, it.flag).await, t.get(it.x).await);
+    assert_eq!(hand_over(&mut story, it, 4, follow), (1, 7));
 }
 
 #[test]
-fn debts_that_have_been_carried_away_outlive_their_node() {
-    let (mut story, it) = scene(OnFailure::Continue.into());
-    story.writes(12, it.guard, it.x, 7);
-    story.cut(4, 3);
-    story.cut(6, 3);
-    story.writes(12, it.mutex, it.flag, 1);
-    story.does(10, async move |t| t.lock(it.mutex).await);
-    assert!(story.total(|it| it.debts_carried) > 0);
-    story.crash(6);
-    story.starts(10, async move |t| t.unlock(it.mutex).await);
+fn unless_a_release_could_die_while_the_job_goes_on() {
+    let (mut story, it) = unpayable(OnFailure::Continue.into());
+    let follower = story.blocks(4, async move |t| (read(&t, it.mutex, it.flag).await, t.get(it.x).await));
+    story.does(2, async move |t| t.unlock(it.mutex).await);
     story.settle();
+    assert!(!story.is_done(&follower));
     story.world.mend();
-    assert_eq!(it.follow(&mut story, 4), (1, 7));
+    assert_eq!(story.finishes(follower), (1, 7));
 }
 
 /// Worker 10, on machine 5, has read the flag, and never the word.

@@ -63,7 +63,6 @@ catches! {
     unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
     unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
     debt_without_a_gap: CarriedDebtLeavesNoGap by a_token_does_not_wait_for_the_debts_that_it_carries saying "wrong byte",
-    unsaved_debt: UnsavedReleaseNamed by but_it_names_no_release_that_could_die_while_the_job_goes_on saying "waited in vain",
     dropped_debt: CarriedDebtDropped by a_third_node_passes_them_on_with_another_mutex saying "wrong byte",
     unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
     unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",

@@ -1,4 +1,4 @@
-//! Debts that travel: a token that has a successor *carries* its node's unpaid [debts](crate::context::Debts),
+//! Debts that travel: where unlocks run ahead, a token that has a successor *carries* its node's unpaid [debts](crate::context::Debts),
 //! and does not wait for them. Each names a lock, a clock and the pages that changed. The receiver makes gaps of those, and owes the debt too.
 //!
 //! Why it is safe. Two things hold for each loose release that a node's workers may have to see, until it is written back.
@@ -9,8 +9,8 @@
 //! The receiver is thus just where it would be if one of its workers had taken that lock with a lazy grant, and had then passed the carrying
 //! mutex to the new holder. Barriers, atomics, threads, bindings, eviction and checkpoints need no rule of their own for that.
 //!
-//! A gap is read from the lock's home, so its release must get there. Where unlocks run ahead the sender only submits it, since the loss of a
-//! machine ends the job. Elsewhere the token waits until it is saved. A token that comes with debts waits for them or carries them on even if no worker takes it.
+//! A gap is read from the lock's home, so the sender submits the releases that it names. They can be lost only with a machine, which ends
+//! such a job. A token that comes with debts waits for them or carries them on even if no worker takes it.
 
 use super::LockUser;
 use crate::LockId;
@@ -19,17 +19,6 @@ use crate::lock::token::{Merge, NewBytes};
 use crate::wire::CarriedDebt;
 
 impl LockUser {
-    /// Submits the releases that tokens have named. Those that a token may name only once they are saved are hurried.
-    pub(super) fn send_named(&mut self, cx: &mut Context) {
-        for lock in cx.debts.take_named() {
-            let Some(token) = self.tokens.get_mut(&lock) else { continue };
-            token.releases.submit(lock, cx);
-            if !cx.job.runs_ahead() && token.releases.clock() >= cx.debts.owed_through(lock) {
-                token.releases.hurry(lock, cx);
-            }
-        }
-    }
-
     /// Takes over the debts that come just ahead of a lock's token.
     pub fn take_over(&mut self, carrier: LockId, debts: Vec<CarriedDebt>, merge: Merge, cx: &mut Context) {
         for debt @ CarriedDebt { lock, through, .. } in debts {

@@ -19,11 +19,12 @@ fn would_pay(may_stay: bool, cx: &Context) -> bool {
 impl LockUser {
     /// Asks for the payments that are due, and gives the tokens that may now leave, which must be [advanced](Self::advance).
     pub fn advance_gate(&mut self, cx: &mut Context) -> Vec<LockId> {
-        self.send_named(cx);
         if !cx.debts.take_stirring() {
             return Vec::new();
         }
         let opened = cx.debts.take_opened();
+        let named = cx.debts.take_carried_away();
+        named.into_iter().for_each(|lock| _ = self.submit_all(lock, cx));
         let due = cx.debts.take_due();
         let submit = |lock| (lock, self.submit_all(lock, cx).max(cx.debts.owed_through(lock)));
         let due = Vec::from_iter(due.into_iter().map(submit));
