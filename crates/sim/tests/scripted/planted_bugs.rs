@@ -15,6 +15,7 @@ macro_rules! catches {
 use crate::ahead::*;
 use crate::bindings::*;
 use crate::carried::*;
+use crate::cells::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
@@ -68,6 +69,17 @@ catches! {
     unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
     unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",
     early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
+    rebound_cell: CellGoesToAnotherLock by a_cell_is_seen_under_another_lock saying "wrong byte",
+    old_lockset: OneTokenOpensACell by a_node_that_knows_an_old_lockset_needs_all_of_it saying "wrong byte",
+    part_of_a_lockset: OneLockCarriesACell by a_store_under_a_part_of_a_lockset_is_loose saying "wrong byte",
+    unlocked_cell: UnlockedCellTakenForBound by even_a_section_s saying "wrong byte",
+    shared_cell: SharedCellUnnoticed by so_is_each_later_store_there saying "wrong byte",
+    newly_shared_cell: CellSharedWithoutNotice by a_node_s_own_cell_is_seen_by_another saying "wrong byte",
+    late_notices: RoundLeavesCellsUnnoticed by a_round_sends_the_notices_that_were_left_out saying "wrong byte",
+    store_in_cells: StoreInCellsNotPassedOn by and_the_next_unlock_waits_for_its_notices saying "wrong byte",
+    old_inquiry: OldInquiryTrusted by a_cell_that_another_node_has_booked_since_is_not_taken_for_free saying "wrong byte",
+    hasty_booking: BookingOfAnothersCellNotAwaited by nor_is_one_that_is_known_to_be_another_s saying "wrong byte",
+    opened_late: PageOpenedLateOutstaysItsToken by a_lock_with_many_bound_blocks_opens_only_those_that_are_used saying "wrong byte",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
     voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",
@@ -259,6 +271,7 @@ catches! {
     boundless_log: LogHasNoBound by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "outgrows its machine",
     unbarred_drop: LogDroppedUnbarred by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "has not been put back",
     lone_output: OutputPiecesNotKept by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "output",
+    vain_loans: FillingBorrowsAhead by a_worker_that_fills_its_share_borrows_little_of_its_neighbours saying "borrowed in vain",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
     dropped_draft: DraftDroppedWithCheckpoint by or_its_checkpoint_if_the_job_has_named_no_mode saying "wrong byte",
     needless_spills: SpillsForCheckpoints by nothing_is_spilled_to_leave_room_for_checkpoints saying "sooner than under",
