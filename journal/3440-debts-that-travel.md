@@ -53,3 +53,74 @@ one of its workers took that lock with a lazy grant, and handed the carrying mut
 and otherwise with the batch that does so. Before, each request began a new batch, and wrote the lock's newer bytes back too.
 
 **A paid debt's gaps are forgotten.** Each would cost a request at the next fault, and keep its page from being borrowed or owned.
+
+## Testing
+
+The simulator has a new kind of program, `--depots`: nested locks over packed cells, with hubs, stray stores, timed locks, publications and barriers. A third of its seeds have faults, and a third checkpoints and restarts.
+The older kinds reach the path too, but catch its bugs less often: a page left unnamed failed 2 of 200 ledgers.
+
+| Planted bug | Seeds of 90 that fail: usual limits, shrunk | Story |
+|---|---|---|
+| A page is left unnamed | 10, 2 | |
+| Pages that a token told of are left unnamed | 8, 2 | |
+| A debt travels though it has too many blocks to name | 1, 4 | |
+| A carried debt leaves no gap | 35, 20 | yes |
+| A carried debt is dropped | 3, 1 | yes |
+| An older debt of the lock hides a newer | 30, 12 | |
+| A token that no worker takes sheds its debts | 2, 0 | yes |
+| A payment closes a later debt's gaps | 1, 0 | |
+| A home takes an older payment for a newer | 44, 23 | |
+| A publication leaves carried debts | 0, 0 | yes |
+
+Before it was merged, these passed with no failure.
+
+| | Runs | Debts carried |
+|---|---|---|
+| `--depots`, with both limits, 3,000 of them with signals | 15,000 seeds | 478,000 in the first 12,000 |
+| The other kinds | 6,000 seeds, and 4,000 afterwards | |
+| Random programs, with `stop` turned into `--run-ahead` | 500 | 14,000, in 158 jobs |
+| Jobs on real processes that recorded each access, with nested locks and packed cells, most under faults | 123 | 168,000 |
+
+`tests/programs/threads/gossip.c` passes news from lock to lock on real processes, and by semaphores, atomics and new threads. The simulator has no strict jobs: only the recorded jobs, of which at least two were, and the random programs reach those.
+
+## What it gains
+
+The machine had three to eight times as many busy processes as cores, so the first table is of the simulator, which has no noise. It ran stock's shape for ten seconds, after five of warming, on 16 nodes of four workers that were 20 ms apart.
+It had the fetching of [3430](3430-fetching-while-a-node-waits.md), no sealed pages, no table of tariffs and no checkpoints. *Traded* is `--traded 1`: depots swap their cells, so no cell keeps its lock.
+
+| | Stock, gate | carried | Traded, gate | carried |
+|---|---|---|---|---|
+| Round trips for a move of a queued token | 3.60 | **0.57** | 3.63 | **0.58** |
+| Round trips for which a hub is held | 1.31 | 1.70 | 1.36 | 2.19 |
+| Sections a second | 186 | **364** | 153 | **299** |
+| Bytes a section | 2,790 | 2,820 | 3,480 | 3,610 |
+| Debts carried for each section | | 0.94 | | 0.71 |
+
+Real processes had `--nodes 16 --link 20ms` and the default mode, in one build with carrying switched off and on, in turn. These are sections a second, with the job's start and end.
+
+| | Gate | Carried |
+|---|---|---|
+| Stock, 20 s, three seeds | 143, 155, 142 | 218, 243, 259 |
+| Stock, 60 s, while the load was highest | 130 | 173 |
+| Traded, two runs | 119, 152 | 176, 237 |
+| Bank, two runs, whose locks seldom have a queue | 815, 871 | 890, 937 |
+| Stock under `continue`, which keeps the gate | 83, 95 | |
+
+Before sections fetched their pages together, traded once made 94 against 120, and in another run 84 against 65. The gain needs that fetching.
+
+With `--run-ahead`, 8 nodes and 10 ms, two seeds each:
+
+| Sections a second; bytes a section | Gate | Carried |
+|---|---|---|
+| `records --locks 2000` | 1,144, 912; 922, 999 | 1,234, 952; 914, 967 |
+| `records --skew 1` | 789, 994; 1,020, 1,039 | 894, 1,075; 1,010, 1,100 |
+| `scatter --locks 300` | 561, 659; 1,579, 1,530 | 544, 649; 1,569, 1,527 |
+| `survey`, on 4 nodes, once: seconds; megabytes | 49.1; 120.8 | 47.6; 121.6 |
+
+## What stands in the way
+
+The aim was 412 sections a second. A hub's turn is now the move and 1.4 to 1.7 round trips with the lock held, and the latter is what is left.
+
+- **The pages are stale at every turn.** All locks write the same 48 pages, and each write-back voids them everywhere. A holder waits once at least, and a section fetches over 30 pages. Holders wait a little more than at the gate, since write-backs now go on during their turns.
+- **Bindings that cannot hold.** With none proposed the simulator makes 423, and 373 for traded. The homes back off, so after 40 s it makes 382 and 349.
+- **Real sections are held longer,** for 3.5 to 4 round trips against 2.6, on average over all locks. They also meet the tariffs and checkpoints, and waited for processors here. How much is due to each was not measured.

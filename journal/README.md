@@ -546,6 +546,7 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Each dimension of a section](3242-each-dimension-of-a-section.md)
 - [A watched counter](3243-a-watched-counter.md)
 - [Debts that travel with the token](3440-debts-that-travel.md)
+- [Carrying debts where unlocks wait](3441-carrying-debts-where-unlocks-wait.md)
 - [Drafting in rounds](3450-drafting-in-rounds.md)
 - [Holders by room](3451-holders-by-room.md)
 - [Each page crosses once](3452-each-page-crosses-once.md)
