@@ -81,7 +81,7 @@ Before it was merged, these passed with no failure.
 | Random programs, with `stop` turned into `--run-ahead` | 500 | 14,000, in 158 jobs |
 | Jobs on real processes that recorded each access, with nested locks and packed cells, most under faults | 123 | 168,000 |
 
-`tests/programs/threads/gossip.c` passes news from lock to lock on real processes, and by semaphores, atomics and new threads. The simulator has no strict jobs: only the recorded jobs, of which at least two were, and the random programs reach those.
+`tests/programs/threads/gossip.c` passes news from lock to lock on real processes, and by semaphores, atomics and new threads. Its test passed 100 times under load. The simulator has no strict jobs: only the recorded jobs, of which at least two were, and the random programs reach those.
 
 ## What it gains
 
@@ -117,9 +117,15 @@ With `--run-ahead`, 8 nodes and 10 ms, two seeds each:
 | `scatter --locks 300` | 561, 659; 1,579, 1,530 | 544, 649; 1,569, 1,527 |
 | `survey`, on 4 nodes, once: seconds; megabytes | 49.1; 120.8 | 47.6; 121.6 |
 
+## With sealed pages
+
+Small cells can now be bound. With that, stock made 582 and 638 on real processes, with 1% of its releases loose and almost no debt carried. So that gain is the cells', and carrying now serves data that cannot stay bound.
+Traded then made 132, once, where it had made 176 and 237 without seals. The simulator agrees: 135, and 123 with the gate, where it had 299 and 153. Pages are sealed and breached in vain, and a hub is held for 4.3 round trips.
+The simulator's stock stays 63% loose with seals, and makes 267. It is unlike the real program in that, for a reason that was not found. 1,000 more seeds of `--depots` passed with seals.
+
 ## What stands in the way
 
-The aim was 412 sections a second. A hub's turn is now the move and 1.4 to 1.7 round trips with the lock held, and the latter is what is left.
+The aim was 412 sections a second, which carrying does not reach by itself. A hub's turn is now the move and 1.4 to 1.7 round trips with the lock held, and the latter is what is left.
 
 - **The pages are stale at every turn.** All locks write the same 48 pages, and each write-back voids them everywhere. A holder waits once at least, and a section fetches over 30 pages. Holders wait a little more than at the gate, since write-backs now go on during their turns.
 - **Bindings that cannot hold.** With none proposed the simulator makes 423, and 373 for traded. The homes back off, so after 40 s it makes 382 and 349.
