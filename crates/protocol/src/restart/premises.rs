@@ -14,6 +14,8 @@ use std::time::SystemTime;
 pub struct Premises {
     /// The files that it has read, and never written.
     pub sources: BTreeMap<Place, Version>,
+    /// The files that it has both read and written. Any other to which it has only added is a log, and may grow.
+    pub reread: BTreeSet<Place>,
     /// The folders in which it has read more than those: each one's inode, and the time of the checkpoint there.
     pub folders: BTreeMap<Place, (u64, SystemTime)>,
     /// Whether it has read in more folders than those.
@@ -48,6 +50,7 @@ impl Premises {
     /// Adds another member's part. Of two versions of a file, the later counts.
     pub fn add(&mut self, other: Self) {
         other.sources.into_iter().for_each(|(place, version)| self.add_source(place, version));
+        self.reread.extend(other.reread);
         self.folders.extend(other.folders);
         self.has_run_child |= other.has_run_child;
         self.after_child.extend(other.after_child);
@@ -75,7 +78,9 @@ impl Premises {
 
     /// Leaves out the files that the job has `written`, and the looks at its sources.
     pub(super) fn leave_out(&mut self, written: &Lengths) {
-        self.sources.retain(|place, _| !written.contains_key(place));
+        let read = self.sources.extract_if(.., |place, _| written.contains_key(place)).map(|it| it.0);
+        self.reread.extend(read);
+        self.reread.retain(|place| written.get(place).is_some_and(|it| !it.is_own));
         self.unsteady.retain(|place| !written.contains_key(place));
         self.looks.retain(|(place, question), _| {
             *question == Question::Entries

@@ -11,7 +11,7 @@ use crate::process::hash_of;
 use lockclock_launch::nodes::environment;
 use lockclock_launch::setting::Setting;
 use lockclock_node::program::{Linked, find_program_on, linked_libraries};
-use lockclock_protocol::restart::{Answer, Driver, Heritage, Manifest, Place, Premises, Question};
+use lockclock_protocol::restart::{Answer, Driver, Heritage, Length, Manifest, Place, Premises, Question};
 use lockclock_sys::warden::Measure;
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -25,12 +25,13 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
     let Manifest { files, premises: then, .. } = &heritage.manifest;
     let is_here = |place: &Place| premises::is_seen_by(term, place);
     let mut outputs = files.iter().filter(|it| is_here(it.0));
-    let is_changed = |path: &Path, length: &lockclock_protocol::restart::Length| match length.version {
+    let is_changed = |place: &Place, length: &Length| match length.version {
         Some(version) => {
-            may_differ(path, &version).unwrap_or(true)
-                || fs::metadata(path).is_ok_and(|it| it.len() > version.length)
+            may_differ(place.path(), &version).unwrap_or(true)
+                || (length.is_own || then.reread.contains(place))
+                    && fs::metadata(place.path()).is_ok_and(|it| it.len() > version.length)
         }
-        None => path.symlink_metadata().is_err(),
+        None => place.path().symlink_metadata().is_err(),
     };
     let (ends, data) = (setting.ends.outputs(), setting.data.as_ref().map(|it| &*it.path));
     let own =
@@ -58,7 +59,7 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
             };
             then.links.iter().find(is_turned).map(|it| it.0.path().into())
         })
-        .or_else(|| outputs.find(|(place, it)| is_changed(place.path(), it)).map(|it| it.0.path().into()))
+        .or_else(|| outputs.find(|(place, it)| is_changed(place, it)).map(|it| it.0.path().into()))
         .or_else(|| {
             let found = looks.find(|((place, question), it)| differs(place.path(), *question, it, &own));
             found.map(|((place, _), _)| place.path().into())

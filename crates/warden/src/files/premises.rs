@@ -98,6 +98,8 @@ pub fn gather(
         };
         gatherer.inherit();
         gatherer.add_readings(undo);
+        let reread = gatherer.premises.sources.keys().filter(|it| own.has_logged(it.path()));
+        gatherer.premises.reread = reread.chain(&earlier.reread).cloned().collect();
         gatherer.drop_unsteady(manifest.cost.count as usize, has_new_child);
         gatherer.add_looks(undo);
         gatherer.add_links(undo);

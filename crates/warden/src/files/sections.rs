@@ -13,6 +13,7 @@
 //! A name that changes before the job has given up or lost those locks is no rival's work, and is logged as [`Record::Unguarded`].
 
 use super::inputs::is_machines_own;
+use super::locks::{Locks, Waiter};
 use super::looks::{is_alike, question_of, without_links};
 use super::names::place_of;
 use super::own::Own;
@@ -152,12 +153,12 @@ impl Sections {
         }
     }
 
-    /// The records of when a worker's first open section began, at a checkpoint. The job or a rival has waited for a lock that `is_awaited`.
+    /// The records of when a worker's first open section began, at a checkpoint.
     pub fn beginning(
         &mut self,
         worker: WorkerId,
         (disks, pid): (u64, u32),
-        is_awaited: impl Fn(&Lock) -> bool,
+        (locks, waiters): (&Locks, &LazyCell<Vec<Waiter>, impl FnOnce() -> Vec<Waiter>>),
     ) -> Vec<Record> {
         let held = locks::held_by((disks, pid));
         let own = (worker, 0)..=(worker, u64::MAX);
@@ -169,8 +170,12 @@ impl Sections {
             guards.iter().map(|it| self.requests.get(&(worker, it.inode)).unwrap_or(&SystemTime::UNIX_EPOCH));
         let Some(&time) = times.min() else { return Vec::new() };
         let mut records = vec![Record::Guarding(Seen { disks, time }, time.elapsed().unwrap_or_default())];
-        if guards.iter().any(|it| self.turns.may_be_asked_again(it.inode) || is_awaited(it)) {
+        if guards.iter().any(|it| self.turns.may_be_asked_again(it.inode) || locks.is_contended(it, waiters))
+        {
             records.push(Record::TakenInTurn);
+        } else if guards.iter().any(|it| locks.is_awaited(it)) {
+            let name = |file| fs::read_link(format!("/proc/{pid}/fd/{file}")).ok();
+            self.turns.open.extend(sight::descriptors_of(pid).filter_map(name));
         }
         self.open.push(guards);
         records
@@ -182,7 +187,7 @@ impl Sections {
         let counts = |time: SystemTime| since.is_some_and(|since| time >= since);
         self.looks.retain(|_, look| counts(look.time));
         self.left_out = self.left_out.filter(|&it| counts(it));
-        let written = self.turns.guarded(since.filter(|_| has_turn));
+        let written = self.turns.guarded(since, has_turn);
         if self.left_out.is_some() || self.looks.len().max(written.len()) > MAX_GUARDED {
             return vec![Record::TooManyGuarded];
         }

@@ -1,8 +1,8 @@
 //! The shared files that the job has written under a lock file. It may be half way through a record there, so they are
 //! [guarded](super::sections) like those that it has looked at.
 //!
-//! That holds only for a lock with which programs take turns: one that the job has waited for or asked for twice, or that another is
-//! waiting for. A lock that it has tried once and kept only says that it runs, and others may go on adding to its log.
+//! That holds only for a lock with which programs take turns: one that the job has asked for twice, or that another is waiting for. Any
+//! other may only say that the job runs, and others go on adding to its log. If it has waited for that one, its open files count.
 
 use super::present::present_answer;
 use lockclock_protocol::restart::{Answer, Question};
@@ -21,6 +21,8 @@ pub struct Turns {
     is_asked_again: BTreeMap<u64, bool>,
     /// No more than the names of this interval's log, and those that were guarded at its beginning.
     writes: BTreeMap<PathBuf, LastWrite>,
+    /// The files that a worker has open at this checkpoint, under a lock that it has waited for.
+    pub open: BTreeSet<PathBuf>,
 }
 
 struct LastWrite {
@@ -57,11 +59,12 @@ impl Turns {
         self.writes.insert(path.into(), LastWrite { time, end: appended.map(|it| it.end), followed });
     }
 
-    /// The files that have been written `since` the sections began, as they are now. It forgets the others.
+    /// The files that have been written `since` the sections began, as they are now: all if the job `has_turn`, and otherwise the open ones. It forgets the others.
     /// A lock does not guard a file that another program has added to while the job had it.
-    pub fn guarded(&mut self, since: Option<SystemTime>) -> Vec<(PathBuf, Answer)> {
+    pub fn guarded(&mut self, since: Option<SystemTime>, has_turn: bool) -> Vec<(PathBuf, Answer)> {
+        let open = std::mem::take(&mut self.open);
         let counts = |time: SystemTime| since.is_some_and(|since| time >= since);
-        self.writes.retain(|_, last| counts(last.time));
+        self.writes.retain(|path, last| counts(last.time) && (has_turn || open.contains(path)));
         let present = |(path, last): (&PathBuf, &LastWrite)| {
             let now =
                 present_answer(path, Question::Target).filter(|_| !last.followed.is_some_and(counts))?;
@@ -86,7 +89,7 @@ mod tests {
         (1..)
             .zip(appends)
             .for_each(|(second, it)| turns.note_write(file.path(), Some(it.clone()), at(second)));
-        !turns.guarded(Some(at(since))).is_empty()
+        !turns.guarded(Some(at(since)), true).is_empty()
     }
 
     #[test]

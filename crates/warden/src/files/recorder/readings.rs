@@ -38,9 +38,7 @@ impl Recorder {
         let waiters = std::cell::LazyCell::new(|| locks::waiters(founder));
         for (worker, pid) in workers {
             self.note_workplace(pid);
-            let is_awaited =
-                |lock: &_| self.locks.is_awaited(lock) || self.locks.is_contended(lock, &waiters);
-            self.records.extend(self.sections.beginning(worker, (self.disks, pid), is_awaited));
+            self.records.extend(self.sections.beginning(worker, (self.disks, pid), (&self.locks, &waiters)));
             let viewed = crate::process::viewed_files(pid);
             open_inputs(pid, written)
                 .chain(viewed)
