@@ -250,6 +250,10 @@ pub enum Bug {
     FetchedPagesStayOutOfImage,
     /// A token is kept for a revisit, though other nodes always take it first.
     TokenKeptInVain,
+    /// A token leaves as soon as nobody at its node waits.
+    TokenNeverLingers,
+    /// It waits at each visit, though nobody ever comes back in time.
+    TokenLingersInVain,
     /// A merge takes every byte that it is given, whatever the stamps say.
     StampIgnored,
     /// A sweep forgets a token that was used again after the write-back began.

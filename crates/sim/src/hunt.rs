@@ -166,6 +166,8 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DoublePassCountedTwice,
     Bug::VoidedPagesAwaitTheirFaults,
     Bug::WaiterFetchesNothing,
+    Bug::TokenNeverLingers,
+    Bug::TokenLingersInVain,
     Bug::FetchedPagesStayOutOfImage,
     Bug::TokenKeptInVain,
     Bug::StraddlingRecordWaitsTwice,

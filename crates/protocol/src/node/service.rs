@@ -16,6 +16,9 @@ const KEPT_BUFFER: usize = 1 << 20;
 const TRIPS_PER_RECALL: u32 = 20;
 const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_DELAY: Duration = Duration::from_millis(100);
+/// A token lingers for one part in so many of a round trip, up to a limit.
+const LINGERS_PER_TRIP: u32 = 4;
+const LONGEST_LINGER: Duration = Duration::from_millis(5);
 
 /// When messages that have found no company leave. These are the same times for all links, so that the node is woken once.
 fn beat_after(now: Time, ticks: u64) -> Time {
@@ -31,6 +34,7 @@ pub struct Service {
     pub links: Links,
     tick_at: Option<Time>,
     recalls_at: Option<Time>,
+    lingers_until: Option<Time>,
     buffer: Vec<u8>,
     /// The Lamport time, the reading of the program's clock and the version of the counts of news that each member has last been sent.
     told: FxHashMap<NodeId, (Stamp, u64, u64)>,
@@ -48,6 +52,7 @@ impl Service {
             links,
             tick_at: None,
             recalls_at: None,
+            lingers_until: None,
             buffer: Vec::new(),
             told: FxHashMap::default(),
         }
@@ -74,7 +79,9 @@ impl Service {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        Time::earlier(Time::earlier(self.tick_at, self.recalls_at), self.links.poll_timeout())
+        [self.tick_at, self.recalls_at, self.lingers_until]
+            .into_iter()
+            .fold(self.links.poll_timeout(), Time::earlier)
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -84,6 +91,9 @@ impl Service {
         }
         if self.recalls_at.take_if(|at| *at <= now).is_some() {
             self.engine.take_up_recalls();
+        }
+        if self.lingers_until.take_if(|at| *at <= now).is_some() {
+            self.engine.end_lingering();
         }
     }
 
@@ -122,5 +132,8 @@ impl Service {
         let delay = || (self.links.round_trip() * TRIPS_PER_RECALL).clamp(SHORTEST_DELAY, LONGEST_DELAY);
         self.recalls_at =
             self.engine.has_put_off_recalls().then(|| self.recalls_at.unwrap_or_else(|| now + delay()));
+        let linger = || now + (self.links.round_trip() / LINGERS_PER_TRIP).min(LONGEST_LINGER);
+        self.lingers_until =
+            self.engine.has_lingering_tokens().then(|| self.lingers_until.unwrap_or_else(linger));
     }
 }

@@ -78,6 +78,8 @@ catches! {
     straddling: StraddlingRecordWaitsTwice by a_record_that_straddles_two_pages_is_waited_for_once saying "page by page",
     unready_pages: FetchedPagesStayOutOfImage by and_its_holder_seldom_has_to_ask_its_node_for_a_page saying "page by page",
     kept_in_vain: TokenKeptInVain by a_token_that_others_always_take_first_goes_home_and_costs_each_two_hops saying "a hop more",
+    hasty_token: TokenNeverLingers by a_token_lingers_for_workers_that_come_straight_back saying "too few turns",
+    idle_token: TokenLingersInVain by but_seldom_for_those_that_do_not saying "lingers in vain",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",

@@ -2,10 +2,11 @@
 
 use crate::story::{Errand, Story, write};
 use lockclock_memory::Address;
-use lockclock_protocol::job::Consistency;
+use lockclock_protocol::job::{Consistency, Regime};
 use lockclock_protocol::{LockId, WorkerId};
 use lockclock_sim::Weather;
 use std::ops::Range;
+use std::time::Duration;
 
 #[test]
 fn an_unlock_returns_while_the_next_holder_keeps_the_lock() {
@@ -106,4 +107,42 @@ pub fn a_token_that_others_always_take_first_goes_home_and_costs_each_two_hops()
     let asked = story.world.now();
     story.does(0, async move |t| t.lock(lock).await);
     assert_eq!(story.world.now() - asked, 2 * Weather::STILL.latency, "it takes a hop more");
+}
+
+/// Six nodes of four workers take one lock over and over, with a `pause` between. Gives the sections and the hops of each visit.
+fn visits(pause: Duration) -> (f64, f64) {
+    const WORKERS: u32 = 24;
+    let mut story = Story::with(7, WORKERS, |setup| {
+        (setup.job.workers_per_node, setup.mortal) = (4.try_into().unwrap(), false);
+        (setup.job.regime, setup.job.copies) = (Regime::RunAhead, 1);
+    });
+    let x = story.page_at(&[6]);
+    let lock = story.lock_at(&[6], x);
+    for worker in 0..WORKERS {
+        story.starts(worker, async move |t| {
+            for turn in 0..400 {
+                write(&t, lock, x, turn).await;
+                t.compute(pause).await;
+            }
+        });
+    }
+    let [(first, began), (last, ended)] = [60, 180].map(|tokens| {
+        while story.total(|it| it.tokens) < tokens {
+            story.world.run_for(Weather::STILL.latency / 2);
+        }
+        (story.total(|it| it.sections), story.world.now())
+    });
+    ((last - first) as f64 / 120.0, (ended - began).div_duration_f64(120 * Weather::STILL.latency))
+}
+
+#[test]
+pub fn a_token_lingers_for_workers_that_come_straight_back() {
+    let (turns, _) = visits(Weather::STILL.latency / 20);
+    assert!(turns >= 30.0, "a visit has too few turns: {turns}");
+}
+
+#[test]
+pub fn but_seldom_for_those_that_do_not() {
+    let (turns, hops) = visits(Weather::STILL.latency * 3 / 2);
+    assert!(hops < 1.15, "the token lingers in vain: {hops} hops for {turns} turns");
 }

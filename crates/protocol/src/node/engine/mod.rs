@@ -232,6 +232,20 @@ impl Engine {
         }
     }
 
+    /// Whether [`Self::end_lingering`] should be called within part of a round trip.
+    pub fn has_lingering_tokens(&self) -> bool {
+        !self.halted && self.agent.locks.has_lingering_tokens()
+    }
+
+    /// Passes on the tokens that have waited for their last holders to come back.
+    pub fn end_lingering(&mut self) {
+        if !self.halted {
+            self.cx.hops.handle_tick();
+            self.agent.end_lingering(&mut self.cx);
+            self.run();
+        }
+    }
+
     /// Whether [`Self::take_up_recalls`] should be called within some round trips.
     pub(super) fn has_put_off_recalls(&self) -> bool {
         !self.halted && self.agent.ordering.has_put_off_recalls()
