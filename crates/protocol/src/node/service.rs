@@ -132,7 +132,7 @@ impl Service {
         let delay = || (self.links.round_trip() * TRIPS_PER_RECALL).clamp(SHORTEST_DELAY, LONGEST_DELAY);
         self.recalls_at =
             self.engine.has_put_off_recalls().then(|| self.recalls_at.unwrap_or_else(|| now + delay()));
-        let linger = || now + (self.links.round_trip() / LINGERS_PER_TRIP).min(LONGEST_LINGER);
+        let linger = || now + (self.links.shortest_trip() / LINGERS_PER_TRIP).min(LONGEST_LINGER);
         self.lingers_until =
             self.engine.has_lingering_tokens().then(|| self.lingers_until.unwrap_or_else(linger));
     }

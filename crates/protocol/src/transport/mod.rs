@@ -397,6 +397,11 @@ impl Links {
         self.rtt.round_trip()
     }
 
+    /// The least that one has taken, or zero before the first.
+    pub fn shortest_trip(&self) -> Duration {
+        self.rtt.shortest_trip.unwrap_or_default()
+    }
+
     /// Whether every message has been acknowledged.
     pub fn are_drained(&self) -> bool {
         self.undrained().next().is_none()
