@@ -43,7 +43,7 @@ pub struct RttEstimator {
     longest_backoff: Duration,
     asks: usize,
     bulk_slow_until: Time,
-    /// The least sample so far, which no queue and no first guess has lengthened.
+    /// The least time in which any segment has been acknowledged. Without losses nothing asks for that, and `round_trip` stays a guess.
     pub shortest_trip: Option<Duration>,
     /// The job is ending: speed matters now, and packets no longer do.
     pub hurried: bool,
@@ -61,9 +61,13 @@ impl RttEstimator {
         }
     }
 
+    /// A segment has been acknowledged, perhaps in its peer's own time.
+    pub fn handle_any_trip(&mut self, time: Duration) {
+        self.shortest_trip = Some(self.shortest_trip.map_or(time, |it| it.min(time)));
+    }
+
     pub fn handle_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(LONGEST_RETRY);
-        self.shortest_trip = Some(self.shortest_trip.map_or(sample, |it| it.min(sample)));
         self.deviation = (self.deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (self.round_trip * 7 + sample) / 8;
         self.retry = (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY);

@@ -131,6 +131,7 @@ impl Sender {
         let newest = (arrived as usize).checked_sub(1).map(|index| &self.flight[index]);
         let sent = newest.map(|newest| newest.first_sent);
         if let Some(newest) = newest {
+            rtt.handle_any_trip(now - newest.first_sent);
             let timed =
                 flags.contains(Flags::ANSWER) && !flags.contains(Flags::MENDED) && self.flight_bulks == 0;
             if timed && newest.asked {
