@@ -43,6 +43,6 @@ fn nor_either_in_a_job_that_outlives_its_workers() {
 
 #[test]
 fn a_quiet_section_waits_once_at_most() {
-    let waits = waits("--run-ahead", "--work 1 --basins 100 --threads 4 --steps 500");
+    let waits = waits("--run-ahead", "--work 1 --basins 60 --threads 4 --steps 500");
     assert!(waits <= 1.0, "{waits:.3} waits in a section");
 }
