@@ -545,6 +545,9 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Every way to store](3241-every-way-to-store.md)
 - [Each dimension of a section](3242-each-dimension-of-a-section.md)
 - [A watched counter](3243-a-watched-counter.md)
+- [Fetching while a node waits](3430-fetching-while-a-node-waits.md)
+- [A section's usual pages, together](3431-usual-pages.md)
+- [What busy locks still wait for](3432-what-busy-locks-still-wait-for.md)
 - [Debts that travel with the token](3440-debts-that-travel.md)
 - [Drafting in rounds](3450-drafting-in-rounds.md)
 - [Holders by room](3451-holders-by-room.md)
