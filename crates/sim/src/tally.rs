@@ -40,6 +40,8 @@ tally! {
     debts_carried,
     /// Bound pages that were needed without their locks.
     breaches,
+    /// First uses of bytes on sealed pages.
+    bookings,
     /// Tries that failed.
     tries_failed,
     /// Condition waits that returned.
