@@ -10,7 +10,7 @@
 //! advance. While nobody waits there, all other passes have been noticed, so the sum is a multiple of the count only if that has come true.
 
 use super::Report;
-use super::placement::find_filled;
+use super::placement::{Fullness, compare_fullness};
 use crate::call::{Barrier, Call, Question};
 use crate::registry::Roster;
 use crate::{Machine, WorkerId};
@@ -204,11 +204,13 @@ pub(super) fn deal_pages(reports: &[Report], drafted: usize, copies: u8, occasio
     // A member will also be sent copies of others' pages, and must not be left with nothing to spare.
     let (bytes, copies) = (((left.len() + drafted) * PAGE_SIZE) as u64, u64::from(copies));
     let coming = bytes * (copies - 1) / reports.len() as u64;
-    let share = |(report, is_filled): (&Report, bool)| match is_filled && occasion == Occasion::Draft {
+    let share = |(report, fullness): (&Report, Fullness)| match fullness > Fullness::Usual
+        && occasion == Occasion::Draft
+    {
         true => 0,
         false => report.room.saturating_sub(coming) / (copies + 1),
     };
-    let mut room = Vec::from_iter(reports.iter().zip(find_filled(reports)).map(share));
+    let mut room = Vec::from_iter(reports.iter().zip(compare_fullness(reports)).map(share));
     let (mut spare, mut overflow) = (Vec::from_iter(reports.iter().map(|it| it.room)), Vec::new());
     let masters = reports.iter().flat_map(|it| &it.masters).map(|(machine, pages)| (machine.0.into(), pages));
     let writers = reports.iter().map(|it| &it.written).enumerate();

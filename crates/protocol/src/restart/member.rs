@@ -107,6 +107,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Pause => self.pause(&mut report).await,
             Order::Halt => self.host.halt(&mut self.written).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
+            Order::HandOver(members, most) => {
+                self.hand_over(&members, most, &mut report);
+                Ok(())
+            }
             Order::Draft(draft) => self.draft(&draft, &mut report).await,
             Order::Save(deals) => self.save(&deals).await,
             Order::Compose => self.compose(&mut report),

@@ -127,6 +127,9 @@ pub enum Order {
     Halt,
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
+    /// These members are to count the pages that they have saved as written, and report those, so that a draft gives those to others.
+    /// The others have room for so many of each.
+    HandOver(Vec<Peer>, usize),
     /// Do the pages' part of [`Self::Save`] while the workers run. Another [`Self::Prepare`] will tell which have changed meanwhile.
     Draft(Draft),
     /// Read your workers' processes, and the pages that are dealt to your place. Pass on those that others are to save.

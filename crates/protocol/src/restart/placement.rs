@@ -27,12 +27,28 @@ pub struct Shipment {
     pub whole: u64,
 }
 
-/// For each member, whether the program has filled its machine far more than most: its free part is under three quarters of the median's.
-pub(super) fn find_filled(reports: &[Report]) -> Vec<bool> {
+/// How full a machine is, beside the median one.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(super) enum Fullness {
+    Usual,
+    /// Its free part is under three quarters of that one's. It is given nothing new.
+    Filled,
+    /// Under half. It also hands over what it has, or the program's next growth there would cost the job its checkpoint.
+    Cramped,
+}
+
+/// That of each member.
+pub(super) fn compare_fullness(reports: &[Report]) -> Vec<Fullness> {
     let free = |it: &Report| it.room.min(it.size) as f64 / it.size.max(1) as f64;
     let mut all = Vec::from_iter(reports.iter().map(free));
     all.sort_by(f64::total_cmp);
-    reports.iter().map(|it| free(it) < 0.75 * all[(all.len() - 1) / 2]).collect()
+    let median = all[(all.len() - 1) / 2];
+    let judge = |report| match free(report) {
+        free if free < 0.5 * median => Fullness::Cramped,
+        free if free < 0.75 * median => Fullness::Filled,
+        _ => Fullness::Usual,
+    };
+    reports.iter().map(judge).collect()
 }
 
 /// The shares that are to have other holders than in `layout`, and the bytes that all holders are then sent. `None` if those do not fit.
@@ -45,20 +61,22 @@ pub(super) fn place(
     let shipments = || reports.iter().flat_map(|it| &it.shipments);
     let rooms =
         BTreeMap::from_iter(members.iter().zip(reports).map(|(&peer, it)| (peer, i128::from(it.room))));
-    let filled = BTreeMap::from_iter(members.iter().copied().zip(find_filled(reports)));
+    let fullness = BTreeMap::from_iter(members.iter().copied().zip(compare_fullness(reports)));
     let (mut left, mut moves, mut sent) = (rooms.clone(), BTreeMap::new(), 0);
     shipments().for_each(|it| *left.entry(it.holder).or_default() -= i128::from(it.bytes));
     let all = Holders::new(members, layout[0].len());
     for &Shipment { share, holder, bytes, whole } in shipments() {
         // To move a share that is sent whole anyway costs nothing.
-        let is_unwelcome = 2 * left[&holder] < rooms[&holder] || filled[&holder] && bytes == whole;
+        let is_fuller =
+            fullness[&holder] >= if bytes == whole { Fullness::Filled } else { Fullness::Cramped };
+        let is_unwelcome = is_fuller || 2 * left[&holder] < rooms[&holder];
         planted::bug!(FullMachineHoldsCopies => let is_unwelcome = false);
         let holders: &Vec<Peer> = moves.get(&share).unwrap_or(&layout[share]);
         let others = Vec::from_iter(holders.iter().copied().filter(|&it| it != holder));
         let is_better = |peer: &Peer| {
             let after = left[peer] - i128::from(whole);
             let is_exposed = all.is_apart(holder, &others) && !all.is_apart(*peer, &others);
-            let is_roomier = after > 2 * left[&holder] || filled[&holder] && after > left[&holder];
+            let is_roomier = after > 2 * left[&holder] || is_fuller && after > left[&holder];
             !holders.contains(peer) && after >= 0 && is_roomier && !is_exposed
         };
         let heir = is_unwelcome.then(|| members.iter().copied().filter(is_better).max_by_key(|it| left[it]));
@@ -101,9 +119,10 @@ mod tests {
     }
 
     #[test]
-    fn one_that_is_filling_up_keeps_only_what_it_has() {
-        assert_eq!(copies([300, 900, 900, 900], 30), Some([0, 4, 4, 4]));
-        assert_eq!(copies([300, 900, 900, 900], 1), Some([3; 4]));
+    fn one_that_is_filling_up_keeps_only_what_it_has_and_later_nothing() {
+        assert_eq!(copies([600, 900, 900, 900], 30), Some([0, 4, 4, 4]));
+        assert_eq!(copies([600, 900, 900, 900], 1), Some([3; 4]));
+        assert_eq!(copies([400, 900, 900, 900], 1), Some([0, 4, 4, 4]));
     }
 
     #[test]

@@ -7,9 +7,10 @@
 
 use super::Initiator;
 use crate::restart::cut::{Occasion, deal_pages, pages_of};
+use crate::restart::placement::{Fullness, compare_fullness};
 use crate::restart::rounds::{Cut, Round};
 use crate::restart::{Deal, Draft, Driver, Failure, Manifest, Order, Report, State};
-use lockclock_memory::PageMap;
+use lockclock_memory::{PAGE_SIZE, PageMap};
 use std::time::Duration;
 use tracing::debug;
 
@@ -17,6 +18,8 @@ use tracing::debug;
 const MOST_IDLE_PASSES: usize = 4;
 /// The time between two passes while pages are waiting to be spilled.
 const SPILLING_GAP: Duration = Duration::from_millis(400);
+/// What is handed over may take one part in so many of all the machines' room.
+const HANDED_SHARE: u64 = 4;
 
 impl<D: Driver> Initiator<'_, D> {
     /// Stops the workers at a cut that is to be saved, and deals its pages. If it `may_draft`, they may first run for some time, which
@@ -32,11 +35,14 @@ impl<D: Driver> Initiator<'_, D> {
         self.rounds.begin();
         loop {
             let start = term.now();
-            let (manifest, reports) = self.prepare().await?;
+            let (manifest, mut reports) = self.prepare().await?;
             let is_first = drafted.is_empty();
             if is_first {
                 self.compare_rooms(&reports).await?;
                 self.count_machines(&reports);
+            }
+            if is_first && may_draft && !is_last {
+                self.relieve_cramped(&mut reports).await?;
             }
             reports.iter().for_each(|it| drafted.remove(it.written.blocks()));
             let deal = |occasion| deal_pages(&reports, drafted.len(), copies, occasion);
@@ -57,6 +63,27 @@ impl<D: Driver> Initiator<'_, D> {
             *drafting += run;
             outcome?;
         }
+    }
+
+    /// Adds what cramped machines have saved of the last checkpoint to the pages of a cut.
+    async fn relieve_cramped(&self, reports: &mut [Report]) -> Result<(), Failure> {
+        let members = self.term.incarnation().members.iter().zip(compare_fullness(reports));
+        let cramped = Vec::from_iter(members.filter(|it| it.1 == Fullness::Cramped).map(|it| *it.0));
+        if cramped.is_empty() {
+            return Ok(());
+        }
+        let pages = reports
+            .iter()
+            .map(|it| (it.room.min(it.size) / HANDED_SHARE) as usize / PAGE_SIZE)
+            .sum::<usize>();
+        let most = pages / cramped.len() / usize::from(self.term.rules().job.copies);
+        let answers = self.ask(Order::HandOver(cramped, most)).await?.map_err(Failure::Obstacle)?;
+        for (report, Report { written: saved, .. }) in reports.iter_mut().zip(answers) {
+            report.written.add(saved.blocks());
+            // They are to be drafted whether or not a worker may write them.
+            report.open.remove(saved.blocks());
+        }
+        Ok(())
     }
 
     /// Has a round's pages read. With those, the attempt has drafted so many in `all`.

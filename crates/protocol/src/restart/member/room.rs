@@ -58,12 +58,25 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
     }
 
+    /// The shared pages that it has saved of the last checkpoint.
+    fn saved_pages(&self) -> PageMap {
+        self.last.shares().iter().flat_map(|(_, share)| share.of(None)).map(|(page, _)| page).collect()
+    }
+
+    /// Obeys [`Order::HandOver`](crate::restart::Order::HandOver). Fewer pages than call for a draft are not worth it.
+    pub(super) fn hand_over(&mut self, members: &[Peer], most: usize, report: &mut Report) {
+        let saved = if members.contains(&self.term.me()) { self.saved_pages() } else { PageMap::default() };
+        if (self.term.rules().job.limits.drafted_pages..=most).contains(&saved.len()) {
+            self.written.add(saved.blocks());
+            report.written = saved;
+        }
+    }
+
     /// The next checkpoint must read and send all that those had.
     pub(super) fn drop_shares(&mut self) -> Result<(), Failure> {
-        for (_, share) in self.last.shares() {
-            planted::bug!(DroppedPagesForgotten => continue);
-            self.written.add(PageMap::from_iter(share.of(None).map(|(page, _)| page)).blocks());
-        }
+        let saved = self.saved_pages();
+        planted::bug!(DroppedPagesForgotten => let saved = PageMap::default());
+        self.written.add(saved.blocks());
         let empty = self.last.shares().iter().map(|(index, _)| (*index, Arc::default())).collect();
         self.last = LocalCheckpoint::new(self.last.checkpoint(), empty);
         // The parcels of a draft may be there too.
