@@ -3,6 +3,7 @@
 mod ahead;
 mod bindings;
 mod budgets;
+mod carried;
 mod conditions;
 mod crowd;
 mod cuts;
@@ -49,6 +50,7 @@ mod tenure;
 mod tries;
 mod turns;
 mod undo_log;
+mod usual_pages;
 mod waiters;
 mod windows;
 mod witnesses;

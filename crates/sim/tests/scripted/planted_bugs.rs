@@ -14,6 +14,7 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::bindings::*;
+use crate::carried::*;
 use crate::cuts::*;
 use crate::data_races::*;
 use crate::debts::*;
@@ -47,6 +48,7 @@ use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
 use crate::undo_log::*;
+use crate::usual_pages::*;
 use crate::windows::*;
 use crate::witnesses::*;
 use crate::working_sets::*;
@@ -60,10 +62,19 @@ catches! {
     never_let_go: ShrunkPageStaysHeldBack by each_hand_over_holds_back_what_is_new_until_the_unlock saying "waited in vain",
     unnamed_by_the_home: GrantLeavesLastPageUnnamed by a_lazy_grant_brings_the_count_and_names_the_rest saying "wrong byte",
     unnamed_by_a_token: TokenLeavesLastPageUnnamed by so_does_a_token_that_is_passed_on saying "wrong byte",
+    debt_without_a_gap: CarriedDebtLeavesNoGap by a_token_does_not_wait_for_the_debts_that_it_carries saying "wrong byte",
+    dropped_debt: CarriedDebtDropped by a_third_node_passes_them_on_with_another_mutex saying "wrong byte",
+    unpublished_debt: PublicationLeavesCarriedDebts by or_pays_them_as_it_publishes saying "wrong byte",
+    unused_token: UnusedTokenShedsItsDebts by a_token_that_no_worker_takes_keeps_its_debts saying "wrong byte",
     early_token: EarlyTokenTaken by a_token_that_overtakes_its_catch_up_waits_for_it saying "went on",
     no_gate: TokenSkipsTheGate by a_mutex_passes_on_what_was_written_under_another saying "wrong byte",
     idle_waiter: WaiterFetchesNothing by the_holder_of_a_busy_lock_finds_its_pages_there saying "holders wait",
     voided_pages: VoidedPagesAwaitTheirFaults by also_those_that_a_write_back_has_voided saying "holders wait",
+    one_by_one: UsualPagesFetchedOneByOne by a_node_that_is_new_to_a_lock_waits_once_for_all_its_pages saying "page by page",
+    unnamed_usual_pages: TokenForgetsUsualPages by a_node_that_is_new_to_a_lock_waits_once_for_all_its_pages saying "page by page",
+    late_grant: ValidPageAwaitsItsFault by a_page_that_has_come_serves_though_it_goes_stale_before_its_fault saying "page by page",
+    lasting_grant: EarlyGrantOutlastsAcquire by but_not_beyond_the_next_acquire saying "wrong byte",
+    straddling: StraddlingRecordWaitsTwice by a_record_that_straddles_two_pages_is_waited_for_once saying "page by page",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
