@@ -21,7 +21,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 /// The most pieces that a member has on their way. Orders, output and the undo log wait behind those.
-const WINDOW_PIECES: usize = 32;
+const WINDOW_PIECES: u64 = 32;
+/// Each takes a few megabytes meanwhile. So a machine that is nearly full has one for so many bytes of its room, and at least so many.
+const ROOM_PER_PIECE: u64 = 16 << 20;
+const LEAST_PIECES: u64 = 4;
 
 /// One machine in one incarnation.
 struct Member<'a, D, H> {
@@ -47,6 +50,8 @@ struct Member<'a, D, H> {
     leaving: PageMap,
     /// How many parcels it has sent.
     parcels: usize,
+    /// The most pieces that it has room for on their way, by its last look.
+    window: usize,
     concessions: room::Concessions,
 }
 
@@ -70,6 +75,7 @@ pub async fn serve(term: &impl Driver, host: &mut impl Host) {
         spilled,
         leaving: PageMap::default(),
         parcels,
+        window: WINDOW_PIECES as usize,
         concessions,
     };
     while member.obey().await.is_ok() {}
@@ -315,6 +321,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             self.written.add(found.discarded.blocks());
         }
         (report.size, report.room) = (self.host.size(), self.host.room());
+        self.window = (report.room / ROOM_PER_PIECE).clamp(LEAST_PIECES, WINDOW_PIECES) as usize;
         Ok(())
     }
 
@@ -407,7 +414,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let (mut sent, mut deadline) = (0_usize, None);
         while let Some((to, mut pieces)) = turns.pop_front() {
             let Some(piece) = pieces.next() else { continue };
-            self.unless_ended(|state| (state.run.pieces_on_their_way < WINDOW_PIECES).then_some(())).await?;
+            self.unless_ended(|state| (state.run.pieces_on_their_way < self.window).then_some(())).await?;
             let now = self.term.now();
             self.term.change(|state| {
                 let haste = state.run.interruptions.haste(self.attempt).flatten();
