@@ -47,6 +47,7 @@ use crate::spills::*;
 use crate::tallies::*;
 use crate::tenure::*;
 use crate::tries::*;
+use crate::turns::*;
 use crate::undo_log::*;
 use crate::usual_pages::*;
 use crate::windows::*;
@@ -75,6 +76,8 @@ catches! {
     late_grant: ValidPageAwaitsItsFault by a_page_that_has_come_serves_though_it_goes_stale_before_its_fault saying "page by page",
     lasting_grant: EarlyGrantOutlastsAcquire by but_not_beyond_the_next_acquire saying "wrong byte",
     straddling: StraddlingRecordWaitsTwice by a_record_that_straddles_two_pages_is_waited_for_once saying "page by page",
+    unready_pages: FetchedPagesStayOutOfImage by and_its_holder_seldom_has_to_ask_its_node_for_a_page saying "page by page",
+    kept_in_vain: TokenKeptInVain by a_token_that_others_always_take_first_goes_home_and_costs_each_two_hops saying "a hop more",
     shown_debt: TokenForgetsItsDebt by and_what_its_holder_was_only_shown saying "wrong byte",
     neighbours_debt: PublicationLeavesDebts by a_publication_passes_on_what_a_neighbour_wrote_under_a_lock_that_it_never_took saying "wrong byte",
     dead_debtor: DebtsDieWithTheirNode by a_token_that_dies_at_the_gate_still_passes_the_write_on saying "wrong byte",
@@ -256,6 +259,7 @@ catches! {
     boundless_log: LogHasNoBound by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "outgrows its machine",
     unbarred_drop: LogDroppedUnbarred by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "has not been put back",
     lone_output: OutputPiecesNotKept by a_job_whose_log_and_output_have_no_room_stops_only_if_it_has_given_up_going_back saying "output",
+    vain_loans: FillingBorrowsAhead by a_worker_that_fills_its_share_borrows_little_of_its_neighbours saying "borrowed in vain",
     dropped_pages: DroppedPagesForgotten by a_job_that_has_named_no_mode_stops_only_if_it_has_given_up_going_back,
     dropped_draft: DraftDroppedWithCheckpoint by or_its_checkpoint_if_the_job_has_named_no_mode saying "wrong byte",
     needless_spills: SpillsForCheckpoints by nothing_is_spilled_to_leave_room_for_checkpoints saying "sooner than under",
