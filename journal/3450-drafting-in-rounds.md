@@ -24,3 +24,19 @@ Only a worker with 4 MB open does so. Every later checkpoint gains too, since an
 - At most ten rounds are made.
 
 The interval now goes by the shorter of the last two pauses. The first attempt begins by 30 s if its guessed cost is over 4 s, and that guess is renewed every 10 s.
+
+## What the first runs showed
+
+| Job | Before | With rounds |
+|---|---|---|
+| 550 MB on six posed machines, on links of 200 Mbit/s: the pause | 20 s | 0.05 s |
+| The 63 GB `survey` on 64 machines, once: the longest pause; its whole model is saved at | 77 s; never | 1.2 s; 79 s |
+| 38 GB of snapshots that are rewritten every 6 s, on those: the first pause | 4.4 s | 2.0 s |
+
+Those have all the changes of this entry and the next two, which were not timed one by one. Two guesses were wrong.
+
+- **The snapshots' later attempts took ten rounds that gained nothing,** and paused for 5.9 s in all. One starved machine's ratio had made every machine's pages hot, and the rounds then went round the rest of the rings.
+  Pages are now judged for each member. Rounds end when they do not shrink and mostly read pages again, which no throttle can help, or when the hot pages would take twice as long as the rest.
+- **A barred job's early checkpoint had no draft,** so that it would be whole soon. After `survey` had lost its checkpoint for want of memory, that was a pause of 32 s. It now drafts if some machine has 400 MB, unless anything but memory has put an attempt off.
+
+Neither mend had run on real machines when this was written.

@@ -22,3 +22,14 @@ A warden passes pages on at 170 MB/s, one batch at a time, where spills move 450
 | Never spill to a short home | With `--keep-free`, or on machines that are only posed, all are short at once |
 
 The newest 64 MB are never spilled, so each checkpoint during a fill copies those where they are, and they cross twice.
+
+## What it showed
+
+- **A revived `main` did not spread early,** since its new node had never heard of the allocation. On 64 machines it filled its machine, and the job lost its checkpoint. A worker now tells its new node at its first store.
+- **The fill keeps to the link's pace from then on,** though nothing holds it. Probably `main`'s claims queue behind the spills. On eight posed machines with links of 800 Mbit/s, once each and under load, 2.6 GB were filled at 26 s where that had been 20, and a shot was done at 30 s where that had been 41.
+- **A model of many small allocations is not foreseen.** Of 2.5 GB in blocks of 64 MB, what was drafted before the machine was full crossed twice, and the link carried 4.2 GB. Six rounds took 55 s, and their pauses under 1 s in all.
+
+## What is left
+
+Nothing bounds the loans that wait for an owner's link. Threads that stream from a nearly full machine can so run it out of memory, in any mode (`tests/known_bugs/limits/2_threads_that_read_the_arrays_…`).
+To refuse what is asked for ahead would gain nothing, since the borrower asks again for all of it. The owner would have to put loans off by its transport's backlog, which the page logic cannot see. That was reasoned through, and not built.

@@ -74,6 +74,8 @@ pub(super) struct Rounds {
     /// The rounds that this attempt has had, and the deals of the last.
     count: usize,
     last: Vec<Deal>,
+    /// The pages of all those rounds.
+    drafted: PageMap,
     is_throttling: bool,
 }
 
@@ -105,13 +107,21 @@ fn is_most(part: Duration, whole: Duration) -> bool {
 
 impl Rounds {
     pub fn new(members: usize, least_pages: usize) -> Self {
-        let (hot, count, last, is_throttling) = Default::default();
-        Self { least_pages, timings: vec![Timings::default(); members], hot, count, last, is_throttling }
+        let (hot, count, last, drafted, is_throttling) = Default::default();
+        Self {
+            least_pages,
+            timings: vec![Timings::default(); members],
+            hot,
+            count,
+            last,
+            drafted,
+            is_throttling,
+        }
     }
 
     /// An attempt begins.
     pub fn begin(&mut self) {
-        (self.count, self.last, self.is_throttling) = Default::default();
+        (self.count, self.last, self.drafted, self.is_throttling) = Default::default();
     }
 
     /// Takes the answers to an [`Order::Draft`](super::Order::Draft).
@@ -126,6 +136,7 @@ impl Rounds {
     /// The round has ended without these pages. That the next cut has them does not show that they were written again.
     pub fn note_unread(&mut self, unread: &PageMap) {
         self.last.iter_mut().flat_map(Deal::values_mut).for_each(|pages| pages.remove(unread.blocks()));
+        self.drafted.remove(unread.blocks());
     }
 
     /// How long one member would take over its deal.
@@ -149,7 +160,8 @@ impl Rounds {
     /// in `drafted`.
     pub fn next(&mut self, saved: &[Deal], drafted: &[Deal], reports: &[Report], cut: Cut) -> Option<Round> {
         self.find_hot(&pages_of(saved));
-        let short = SHORT_PAUSE.max(cut.pause * PAUSE_PER_CUT);
+        let unavoidable = self.forecast(&restrict(saved, |pages| within(pages, &self.hot)));
+        let short = SHORT_PAUSE.max(cut.pause * PAUSE_PER_CUT).max(unavoidable / 2);
         let deals = restrict(drafted, |pages| without(pages, &self.hot));
         let deals = match self.forecast(&restrict(saved, |pages| without(pages, &self.hot))) {
             _ if self.count == MOST_ROUNDS => return None,
@@ -158,9 +170,15 @@ impl Rounds {
             _ if self.count == 0 => self.still_part(&deals, reports)?,
             _ => return None,
         };
-        self.is_throttling |= self.count > 0
-            && cut.at_risk >= THROTTLING_RISK
-            && is_most(self.forecast(&deals), self.forecast(&self.last));
+        let pages = pages_of(&deals);
+        if self.count > 0 && is_most(self.forecast(&deals), self.forecast(&self.last)) {
+            // A throttle holds only first touches.
+            if 2 * within(&pages, &self.drafted).len() > pages.len() {
+                return None;
+            }
+            self.is_throttling |= cut.at_risk >= THROTTLING_RISK;
+        }
+        self.drafted.add(pages.blocks());
         let throttle = |(place, deal): (usize, &Deal)| {
             let last = self.last.get(place).filter(|_| self.is_throttling)?;
             let time = self.forecast_for(place, deal);
@@ -180,8 +198,9 @@ impl Rounds {
             return self.hot = within(&self.hot, written);
         }
         let rewritten = restrict(&self.last, |pages| within(pages, written));
-        if is_most(self.forecast(&rewritten), self.forecast(&self.last)) {
-            self.hot.add(pages_of(&rewritten).blocks());
+        // One slow member says nothing about the others' pages.
+        for (again, _) in rewritten.iter().zip(&self.last).filter(|it| 4 * count(it.0) >= 3 * count(it.1)) {
+            again.values().for_each(|pages| self.hot.add(pages.blocks()));
         }
     }
 
@@ -259,6 +278,14 @@ mod tests {
         assert_eq!(plan(&mut rounds, 1000..2000, 0, cut(25)), Some((1000, None)));
         assert_eq!(plan(&mut rounds, 2000..3000, 0, cut(30)), Some((1000, Some((1000 << 20) / 16))));
         assert!(plan(&mut rounds, 3000..3250, 0, cut(35)).is_some_and(|it| it.1.is_some()));
+    }
+
+    #[test]
+    fn rounds_that_go_round_a_ring_end_once_they_stop_shrinking() {
+        let (mut rounds, cut) = (rounds(), Cut { at_risk: THROTTLING_RISK, ..Cut::default() });
+        assert_eq!(plan(&mut rounds, 0..2000, 0, cut), Some((2000, None)));
+        assert_eq!(plan(&mut rounds, 0..500, 0, cut), Some((500, None)));
+        assert_eq!(plan(&mut rounds, 500..1000, 0, cut), None);
     }
 
     #[test]

@@ -43,6 +43,7 @@ pub struct Resumption {
     /// It may already have passed its next meeting.
     pass: Pass,
     withheld: PageMap,
+    allocations: super::allocations::Allocations,
 }
 
 /// One step of a [`Resumption`].
@@ -132,7 +133,8 @@ impl Worker {
         let partly_saved =
             self.writes.sections.iter().filter(|it| it.is_partly_saved).map(|it| it.lock).collect();
         let (expects_order, withheld) = (self.expects_order, self.withheld.pages.clone());
-        Resumption { steps, programs, partly_saved, expects_order, generation, pass, withheld }
+        let allocations = self.allocations.moved();
+        Resumption { steps, allocations, programs, partly_saved, expects_order, generation, pass, withheld }
     }
 
     /// Has a new worker, which has taken the steps, go on as the old one would have.
@@ -141,6 +143,7 @@ impl Worker {
         planted::bug!(WithholdingForgotten => self.withhold_nothing(memory));
         self.generation += resumption.generation + 1;
         self.meetings.pass = resumption.pass;
+        self.allocations = resumption.allocations.clone();
         self.expects_order = resumption.expects_order;
         for &(lock, is_cut) in &resumption.programs {
             self.note_programs_lock(lock);

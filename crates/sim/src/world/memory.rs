@@ -171,6 +171,11 @@ impl Pages {
         }
     }
 
+    /// The pages of the image that the program can store to. Private ones, such as a withheld page that is shown, stay writable at a cut.
+    pub fn open_in_image(&self) -> usize {
+        self.present.values().filter(|it| matches!(it, Present::Mapped(Access::Write))).count()
+    }
+
     fn remove(&mut self, pages: Range<Page>, is_copy: bool) {
         self.written.note(&pages, false);
         for page in each(pages) {

@@ -145,7 +145,7 @@ impl World {
                 memory.written = Default::default();
             } else {
                 worker.close_at_cut(memory);
-                assert!(memory.written.open.len() < most_open + worker.copies(), "pages stay open at a cut");
+                assert!(memory.open_in_image() < most_open, "pages stay open at a cut");
                 let unsent = worker.resumption(memory).unsent().map(|(page, _)| page).collect();
                 memory.written.prepare(unsent);
             }

@@ -2,7 +2,7 @@
 
 use crate::restarts::{pair, word};
 use crate::story::barrier_of;
-use lockclock_protocol::call::Question;
+use lockclock_protocol::call::{Call, Question};
 use lockclock_sim::program::{Task, Thread};
 use lockclock_sim::{Tally, Twist, run_twisted};
 use std::time::Duration;
@@ -28,6 +28,7 @@ fn hoarders(t: Thread, rest: Duration) -> Task {
 fn rewriters(t: Thread) -> Task {
     let fill = |own: u64| {
         async move |t: &Thread, round: u64| {
+            t.just(Call::Allocated(word(2048 * own).page()..word(2048 * (own + 1)).page())).await;
             for step in 0..12 {
                 let (newest, older) = (12 * round + step, (7 * step + round) % (12 * round + step + 1));
                 t.set(word(2048 * own + 8 * newest), 1 + round).await;

@@ -35,6 +35,11 @@ impl Setbacks {
         state.run.awaits_input || self.must_drop_shares(state) || self.must_show(state, allowance)
     }
 
+    /// Whether every attempt that has failed has done so for want of memory.
+    pub fn were_for_memory(self) -> bool {
+        self.shortages == self.failures
+    }
+
     fn must_drop_shares(self, state: &State) -> bool {
         !self.has_dropped_shares && (!state.run.crowded.is_empty() || self.shortages >= FAILURES_TO_GIVE_UP)
     }

@@ -13,6 +13,8 @@ const PROBE_GAP: Duration = Duration::from_millis(100);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// Output waits at least so long for a checkpoint of its own, so that a short job takes none.
 const OUTPUT_PATIENCE: Duration = Duration::from_millis(500);
+/// A machine with so much to copy has 400 MB.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
 
 /// The account of the early checkpoints of one incarnation.
 #[derive(Default)]
@@ -81,9 +83,9 @@ impl<D: Driver> Initiator<'_, D> {
             {
                 continue;
             }
-            let start = term.now();
+            let (may_draft, start) = (is_for_output || self.must_draft_early().await?, term.now());
             // What is in the way for long is told of at the next regular attempt.
-            let is_whole = match self.take_checkpoint(false, is_for_output).await {
+            let is_whole = match self.take_checkpoint(false, may_draft).await {
                 Ok(()) => self.note_attempt(None).map(|()| true)?,
                 Err(Failure::Over) => return Err(Over),
                 Err(Failure::Obstacle(what)) => {
@@ -99,6 +101,12 @@ impl<D: Driver> Initiator<'_, D> {
                 end = end.max(term.now() + (cost * RUN_PER_COST).min(interval * MAX_GROWTH).min(longest));
             }
         }
+    }
+
+    /// An exposed job is better saved at once, and a child may be in the way of a later cut. So it drafts only if it could otherwise
+    /// stand still for long, and nothing but memory has been in the way since its last checkpoint.
+    async fn must_draft_early(&mut self) -> Result<bool, Over> {
+        Ok(self.setbacks.were_for_memory() && self.guess_cost().await? > LONG_PAUSE)
     }
 
     /// Until the first regular checkpoint, the last one's cost says little about the next.
