@@ -550,3 +550,5 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Drafting in rounds](3450-drafting-in-rounds.md)
 - [Holders by room](3451-holders-by-room.md)
 - [Each page crosses once](3452-each-page-crosses-once.md)
+- [A large job's checkpoints, on sixty-four machines](3470-checkpoints-on-sixty-four-machines.md)
+- [Bounds that no case had shown](3471-bounds-that-no-case-had-shown.md)
