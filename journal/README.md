@@ -549,6 +549,9 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [A section's usual pages, together](3431-usual-pages.md)
 - [What busy locks still wait for](3432-what-busy-locks-still-wait-for.md)
 - [Debts that travel with the token](3440-debts-that-travel.md)
+- [Carrying debts where unlocks wait](3441-carrying-debts-where-unlocks-wait.md)
 - [Drafting in rounds](3450-drafting-in-rounds.md)
 - [Holders by room](3451-holders-by-room.md)
 - [Each page crosses once](3452-each-page-crosses-once.md)
+- [A large job's checkpoints, on sixty-four machines](3470-checkpoints-on-sixty-four-machines.md)
+- [Bounds that no case had shown](3471-bounds-that-no-case-had-shown.md)
