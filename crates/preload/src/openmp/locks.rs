@@ -7,7 +7,7 @@
 use super::exports::{call_site, exports, nothing};
 use super::{ranks, with_task};
 use crate::atomics::posted;
-use crate::base::context::{Flag, MAIN, Solo, is_rank};
+use crate::base::context::{Flag, MAIN, Solo};
 use crate::base::patience::Patience;
 use crate::base::single_thread;
 use crate::base::stop;
@@ -139,8 +139,8 @@ extern "C" fn __lockclock_post_section(name: *const c_void, kind: c_uint) -> usi
     if single_thread::has_nobody_to_wake() {
         IS_ADDITIVE.set(true);
     }
-    if lock == unnamed(1) && !reads && !is_rank() {
-        return posted::sections::begin_merge(super::reduction::merge(named(lock))).into();
+    if lock == unnamed(1) && !reads {
+        return posted::sections::begin_merge(named(lock), super::reduction::merge).into();
     } else if !reads {
         return posted::sections::begin(named(lock)).into();
     }

@@ -31,10 +31,11 @@ pub fn begin(name: LockId) -> bool {
     begin_if(name, || true)
 }
 
-/// The same for the merge of a reduction.
-pub fn begin_merge(merge: Merge) -> bool {
-    let has_begun = begin(merge.name);
+/// The same for the merge of a reduction. Only a thread that may post has a team, from which to `plan` that.
+pub fn begin_merge(name: LockId, plan: fn(LockId) -> Merge) -> bool {
+    let has_begun = begin(name);
     if has_begun {
+        let merge = plan(name);
         with_state(|state| state.merge = Some(merge));
     }
     has_begun
