@@ -23,7 +23,7 @@ Every `survey` gave the digest `9946a5e8eb58e836` of the earlier entries, and pa
 | First rental | In all | First whole checkpoint | Pause | Most at risk |
 |---|---|---|---|---|
 | 0.5.0 | 296 s | at 196 s, of 36 GB | 4.1 s | 196 s |
-| `db2c9f4c`, with entries 3281 to 3283 | **384 s** | at 156 s, of 26 GB | **77 s** | over 300 s |
+| `db2c9f4c`, with entries 3281 to 3283 | **383 s** | at 156 s, of 26 GB | **77 s** | over 300 s |
 
 We had expected the whole model by 110 s. The draft no longer waited for `main`'s pages, so the cut came in the middle of the fill, with 14 GB unread. The node then spilled 11 GB during the pause, and the warden fetched each page back at 170 MB/s and sent it out again.
 After that pause the next attempt was due in twenty minutes. [Rounds](3450-drafting-in-rounds.md), and [letting spills move the pages](3452-each-page-crosses-once.md), answer that. All that follows has them (`414a2c4c`), on the second rental.
@@ -43,7 +43,7 @@ Seconds, with no failure. The three columns of machines count from the program's
 The fill's limit is 31 GB at 600 MB/s, the most that `main`'s machine sent for ten seconds. 0.5.0 comes nearer because it keeps a third of the model there, and its shots pay for that.
 The shots' limit is the sum of the machines' native speeds, and the sum's is that of [2883](2883-where-the-time-goes-with-drafts.md). Nothing was on disk.
 
-An acquire that reached a node took 19 µs, and the slowest 1% 3.2 ms; a page 39 µs and 17 ms. The last three teams were on the three machines that the job named as starved. They made 26, 10 and 14 shots, where the median made 32.
+An acquire that reached a node took 19 µs, and the slowest 1% 3.2 ms; a page 39 µs and 17 ms. The last three teams were on machines that the job named as starved. They made 26, 10 and 14 shots, where the median made 32.
 
 | Checkpoint | Begun | Whole | Keeps | All its pauses |
 |---|---|---|---|---|
@@ -58,7 +58,7 @@ An acquire that reached a node took 19 µs, and the slowest 1% 3.2 ms; a page 39
 |---|---|---|
 | The whole model in a checkpoint within 125 s | 79 s. In two more runs, 93 and 95 s | met |
 | Pauses of at most 3 s | 1.2 s. After the losses in the shots, 1.7 s. 0.5.0 had 8.7 s | met |
-| At most 60 s at risk once the threads run | 59 s. 0.5.0 had 140 s, and no second checkpoint | met |
+| At most 60 s at risk once the threads run | 59 s. 0.5.0 had 146 s, and no second checkpoint | met |
 | At most 6% slower than 0.5.0 | 2% faster. The machines were 6% slower for 0.5.0, and allowing for that it is 1% slower | met |
 | A loss during the shots costs at most 80 s | 289 s in all, or 64 more: a stall of 12 s, 12 s of work, and slower phases. When the loss came just before a checkpoint, 287 s, or 62 more: a stall of 9 s and 50 s of work | met |
 | A loss during the fill, of `main`'s machine | 300 s, but see below. Once that was mended, 262 s | met |
