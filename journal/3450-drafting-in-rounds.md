@@ -39,4 +39,4 @@ Those have all the changes of this entry and the next two, which were not timed 
   Pages are now judged for each member. Rounds end when they do not shrink and mostly read pages again, which no throttle can help, or when the hot pages would take twice as long as the rest.
 - **A barred job's early checkpoint had no draft,** so that it would be whole soon. After `survey` had lost its checkpoint for want of memory, that was a pause of 32 s. It now drafts if some machine has 400 MB, unless anything but memory has put an attempt off.
 
-Neither mend had run on real machines when this was written.
+With the mends, `survey` lost `main`'s machine during its fill and paused for 1.6 s at most. The snapshots had not been run again when this was written.

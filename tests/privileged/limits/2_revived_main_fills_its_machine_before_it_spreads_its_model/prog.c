@@ -1,0 +1,1 @@
+../2_draft_fetches_back_what_main_has_spilled_and_sends_it_out_again/prog.c
