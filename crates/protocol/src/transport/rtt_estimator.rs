@@ -43,6 +43,8 @@ pub struct RttEstimator {
     longest_backoff: Duration,
     asks: usize,
     bulk_slow_until: Time,
+    /// The least time in which any segment has been acknowledged. Without losses nothing asks for that, and `round_trip` stays a guess.
+    pub shortest_trip: Option<Duration>,
     /// The job is ending: speed matters now, and packets no longer do.
     pub hurried: bool,
 }
@@ -57,6 +59,11 @@ impl RttEstimator {
             longest_backoff: (job.failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
             ..Self::default()
         }
+    }
+
+    /// A segment has been acknowledged, perhaps in its peer's own time.
+    pub fn handle_any_trip(&mut self, time: Duration) {
+        self.shortest_trip = Some(self.shortest_trip.map_or(time, |it| it.min(time)));
     }
 
     pub fn handle_round_trip(&mut self, sample: Duration) {
