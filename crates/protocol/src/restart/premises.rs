@@ -30,9 +30,9 @@ pub struct Premises {
     pub unsteady: BTreeSet<Place>,
     /// The last answer to what it has asked about other names. These count only once it has ended.
     pub looks: BTreeMap<(Place, Question), Answer>,
-    /// What the symbolic links have said that it has followed or read. So do these.
+    /// What the symbolic links have said that it has followed or read.
     pub links: BTreeMap<Place, OsString>,
-    /// The files that its first command was given open for reading, by machine and descriptor. And these.
+    /// The files that its first command was given open for reading, by machine and descriptor. These count only once it has ended.
     pub given: BTreeMap<(u16, i32), Version>,
     /// Whether it may have taken in or written what is not listed here, as by a child. And this.
     pub has_unknown_inputs: bool,

@@ -14,7 +14,6 @@ use lockclock_node::program::{Linked, find_program_on, linked_libraries};
 use lockclock_protocol::restart::{Answer, Driver, Heritage, Length, Manifest, Place, Premises, Question};
 use lockclock_sys::warden::Measure;
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -53,12 +52,7 @@ pub fn change(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Opt
             found.map(|it| it.0.path().into())
         })
         .or_else(|| (term.place() == 0).then(|| other_library(setting, then))?)
-        .or_else(|| {
-            let is_turned = |(place, text): &(&Place, &OsString)| {
-                is_here(place) && !fs::read_link(place.path()).is_ok_and(|now| now == **text)
-            };
-            then.links.iter().find(is_turned).map(|it| it.0.path().into())
-        })
+        .or_else(|| premises::turned_link(then, is_here))
         .or_else(|| outputs.find(|(place, it)| is_changed(place, it)).map(|it| it.0.path().into()))
         .or_else(|| {
             let found = looks.find(|((place, question), it)| differs(place.path(), *question, it, &own));

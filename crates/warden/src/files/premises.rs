@@ -286,19 +286,19 @@ impl<F: Fn(&Place) -> bool> Gatherer<'_, F> {
         self.premises.sources = sources;
     }
 
-    /// A link that the job has changed itself is among its outputs.
+    /// A link that the job has changed itself is among its outputs. One that is turned while it runs is no premise, as for a source.
     fn add_links(&mut self, undo: &UndoLog) {
         let new = undo.outstanding().filter_map(|record| match record {
             Record::Link(place, text, _) if may_be_input(place.path()) => Some((place, text)),
             _ => None,
         });
-        for (place, text) in self.earlier.links.iter().chain(new) {
+        let is_here = |place: &Place| place.disks == Some(self.disks) || (self.answers_for)(place);
+        for (place, text) in self.earlier.links.iter().chain(new).filter(|it| is_here(it.0)) {
             if self.own.has_logged(place.path()) || self.own.children.have_left(place.path()) {
                 continue;
-            } else if self.premises.links.len() >= MAX_LOOKS {
-                self.premises.has_unknown_inputs = true;
-            } else if self.premises.links.entry(place.clone()).or_insert(text.clone()) != text {
-                // The job has seen two, and a new run would not.
+            } else if self.premises.links.len() < MAX_LOOKS && says(place, text) {
+                self.premises.links.insert(place.clone(), text.clone());
+            } else {
                 self.premises.has_unknown_inputs = true;
             }
         }
@@ -359,7 +359,11 @@ fn has_changed(path: &Path, then: &Version) -> bool {
 pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Result<(), String> {
     let remedy = format!("remove --data to start anew, or set {TRUST_VARIABLE}=1");
     let in_folder = || folders::changed_file(setting, heritage, |it| is_seen_by(term, it));
-    if let Some(name) = changed_source(term, setting, heritage).or_else(in_folder) {
+    // Another machine may have a link of its own under that name.
+    let link = || {
+        turned_link(&heritage.manifest.premises, |it| it.disks.is_none_or(|disks| disks == term.me().disks))
+    };
+    if let Some(name) = changed_source(term, setting, heritage).or_else(in_folder).or_else(link) {
         return Err(format!(
             "{} has changed since the program read it, and the job would mix the old with the new; put that back, or {remedy}",
             name.display()
@@ -377,6 +381,16 @@ pub fn check(term: &impl Driver, setting: &Setting, heritage: &Heritage) -> Resu
         )),
         None => Ok(()),
     }
+}
+
+/// A symbolic link that the program has followed, that `is_here`, and that says something else now.
+pub(super) fn turned_link(then: &Premises, is_here: impl Fn(&Place) -> bool) -> Option<PathBuf> {
+    let found = then.links.iter().find(|(place, text)| is_here(place) && !says(place, text));
+    found.map(|it| it.0.path().into())
+}
+
+fn says(link: &Place, text: &OsString) -> bool {
+    fs::read_link(link.path()).is_ok_and(|now| now == *text)
 }
 
 /// Whether a name is on this member's disks, or on those of no member.
