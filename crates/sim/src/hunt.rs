@@ -56,7 +56,7 @@ const MESSAGES: &[(Bug, &str)] = &[
 ];
 
 /// Bugs in large sections.
-const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSectionUnpublished];
+const NEED_STACKS: &[Bug] = &[Bug::StoredSectionUnpublished];
 
 /// Bugs in what a mutex passes on under `release`.
 const NEED_LEDGERS: &[Bug] = &[
@@ -316,6 +316,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::WindowOutlastsBarrier,
     Bug::WindowOutlastsNotice,
     Bug::WindowShowsOuterBytes,
+    Bug::SectionStoredOverLockedBytes,
     Bug::WindowStoreUntallied,
 ];
 

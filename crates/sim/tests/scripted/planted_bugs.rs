@@ -144,6 +144,7 @@ catches! {
     stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
     missed_post: FlushMissesPostedReleases by a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home,
     half_stored: HalfStoredSectionFreed by a_lock_whose_holder_dies_with_its_section_half_stored_is_never_granted,
+    stored_over_stamps: SectionStoredOverLockedBytes by a_page_that_has_a_locks_bytes_is_released_with_stamps_and_not_stored saying "with stamps is stored",
     unpublished_store: StoredSectionUnpublished by the_next_holder_gives_up_a_copy_that_it_read_during_a_large_section,
     early_release: ReleaseBeforeItsCauses by a_release_waits_for_the_unsaved_one_that_its_maker_was_shown,
     unpublished_team: TeamNotPublished by what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node,

@@ -4,11 +4,13 @@
 //! no call drops them. The job then stops before it uses one file on two machines, if either writes to it.
 
 use super::messages::{Cache, Key, Naming};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::{CStr, CString};
 
 /// Two clients that count their inodes up may well agree on a lower one.
 const LEAST_TELLING_INODE: u64 = 1 << 12;
+/// The most files that are remembered after they have lost their names.
+const MAX_GONE: usize = 256;
 
 #[derive(Default)]
 pub struct Paths {
@@ -17,6 +19,8 @@ pub struct Paths {
     changes: u64,
     /// How each cache knows the file of a name, and whether it has written to that.
     files: BTreeMap<Vec<u8>, Vec<(Key, bool)>>,
+    /// The last of those that have lost their names. Another machine may have found one just before, and tell of that later.
+    gone: VecDeque<(Vec<u8>, Key)>,
     /// The caches whose inode numbers have proved to be the server's.
     truthful: BTreeSet<Cache>,
 }
@@ -39,7 +43,9 @@ impl Paths {
     /// That name, and any below it, may come to mean another file.
     pub fn forget(&mut self, path: &CStr) {
         let with = |last: u8| [path.to_bytes(), &[last]].concat();
-        self.files.remove(path.to_bytes());
+        let users = self.files.remove(path.to_bytes()).into_iter().flatten();
+        self.gone.extend(users.map(|(key, _)| (path.to_bytes().into(), key)));
+        self.gone.drain(..self.gone.len().saturating_sub(MAX_GONE));
         self.files.extract_if(with(b'/')..with(b'/' + 1), |_, _| true).for_each(drop);
     }
 
@@ -50,6 +56,12 @@ impl Paths {
 
     /// Notes a use of a file. False if it may not see another machine's writes, or the reverse.
     pub fn admits(&mut self, key: Key, Naming { path, writes, is_cached_on_disk }: Naming) -> bool {
+        let was_this = |(name, old): &(Vec<u8>, Key)| {
+            name == path.as_bytes() && old.inode == key.inode && old.cache != key.cache
+        };
+        if !is_cached_on_disk && key.inode >= LEAST_TELLING_INODE && self.gone.iter().any(was_this) {
+            return true;
+        }
         let users = self.files.entry(path.into_bytes()).or_default();
         let writes = users.extract_if(.., |it| it.0.cache == key.cache).fold(writes, |any, it| any || it.1);
         let is_in_step = |&(other, other_writes): &(Key, bool)| {
@@ -88,6 +100,15 @@ mod tests {
             paths.forget(c"/wor");
             assert!(!admits(paths, 0, 7, false, is_cached_on_disk));
         }
+    }
+
+    #[test]
+    fn a_late_word_of_a_renamed_file_is_not_held_against_the_next_of_its_name() {
+        let paths = &mut Paths::default();
+        assert!(admits(paths, 0, 70_000, true, false));
+        paths.forget(c"/work/out");
+        assert!(admits(paths, 1, 70_000, false, false));
+        assert!(admits(paths, 2, 70_001, true, false));
     }
 
     #[test]
