@@ -7,3 +7,5 @@ These were written before the machines were borrowed.
    Only the real network can tell the two apart: a bare UDP token goes round the same machines, and counts its losses and their pauses. The token visits every machine, so fewer would understate both.
 2. **How near are `habits.c` and `chores.c` to their limits there,** before and after the changes to what a section waits for, and where does their time go? A hop there costs processor time that `--link` does not.
 3. **Is the answer right if a machine is lost at their peak?**
+
+The answers raised a fourth, for eight machines. **Why does a turn at a busy lock take 0.35 ms there,** and not 0.1? It depends on halted virtual cores, which a crowded host of our own never has.
