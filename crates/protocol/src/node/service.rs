@@ -100,7 +100,6 @@ impl Service {
                 match (is_notice, due) {
                     (true, _) => self.links.send_notice(*to, &self.buffer),
                     (_, Some(due)) => self.links.send_by(*to, &self.buffer, due),
-                    _ if message.is_urgent() => self.links.send_urgently(*to, &self.buffer),
                     _ => self.links.send(*to, &self.buffer),
                 }
             };

@@ -179,15 +179,6 @@ impl Links {
         link.map_or(0, |link| link.sender.push_patiently(message, self.room, due))
     }
 
-    /// The same for a message that many wait for, and that nothing may follow. Its loss is found in a round trip, and not
-    /// in [a quarter of a second](rtt_estimator::ACK_DELAY), for the price of a bare acknowledgement.
-    pub fn send_urgently(&mut self, to: NodeId, message: &[u8]) -> usize {
-        let length = self.send(to, message);
-        let link = self.by_slot[self.job.slot_of(to).index()].as_mut().filter(|link| link.peer == to);
-        link.into_iter().for_each(|link| link.sender.urge());
-        length
-    }
-
     fn push(&mut self, to: NodeId, message: &[u8]) -> usize {
         let link = self.by_slot[self.job.slot_of(to).index()].as_mut().filter(|link| link.peer == to);
         link.map_or(0, |link| link.sender.push(message))

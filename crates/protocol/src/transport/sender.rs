@@ -57,8 +57,6 @@ pub struct Sender {
     cut: usize,
     /// Until then the stream waits for company, if all its messages can.
     waits_until: Option<Time>,
-    /// The stream has a message whose loss must be found at once.
-    is_urgent: bool,
     /// The sequence number of the first segment in flight.
     first: u64,
     flight: VecDeque<Segment>,
@@ -94,11 +92,6 @@ impl Sender {
         let length = self.push(message);
         self.waits_until = due.filter(|_| self.stream.len() < room / 2);
         length
-    }
-
-    /// Has all that has been pushed ask to be acknowledged.
-    pub fn urge(&mut self) {
-        self.is_urgent = true;
     }
 
     pub fn stop_waiting(&mut self) {
@@ -259,8 +252,7 @@ impl Sender {
         let bytes = self.cut_off(if bulk { largest } else { room });
         self.flight_bytes += bytes.len();
         self.flight_bulks += usize::from(bulk);
-        let asked = bulk || self.is_urgent || rtt.take_ask();
-        self.is_urgent &= !self.stream.is_empty();
+        let asked = bulk || rtt.take_ask();
         let prompt = asked && self.flight_bulks == 0;
         let due = now + rtt.retry() + if prompt { Duration::ZERO } else { rtt.unasked_wait() };
         if self.tries == 0 {

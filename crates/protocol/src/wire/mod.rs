@@ -308,11 +308,6 @@ impl Message {
         }
     }
 
-    /// Whether it is a token on its way along a queue, all of which would wait if it were lost. One from its home names no pages.
-    pub(crate) fn is_urgent(&self) -> bool {
-        matches!(self, Self::LockUser(_, ToLockUser::Token { large: Some(_), .. }))
-    }
-
     /// Whether a home must have recovered before it handles this.
     pub(crate) fn needs_recovery(&self) -> bool {
         match self {

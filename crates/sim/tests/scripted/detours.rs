@@ -40,22 +40,3 @@ fn a_path_that_stays_dead_costs_one_of_its_machines() {
     story.until("one is dropped", |world| world.nodes().count() == 4 && world.is_healthy());
     assert_eq!(story.reads(2, lock, x), 7);
 }
-
-/// Nothing follows a token on its link, so no gap shows that it is missing.
-#[test]
-fn a_token_that_is_lost_on_its_way_along_a_queue_is_soon_sent_again() {
-    let mut story = Story::new(5, 5);
-    let x = story.page_at(&[3, 4]);
-    let lock = story.lock_at(&[3, 4], x);
-    // A new node's first packets all ask to be acknowledged.
-    (0..40).for_each(|value| story.writes(1 + value as u32 % 2, lock, x, value));
-    story.does(1, async move |t| t.lock(lock).await);
-    story.world.run_for(TIMEOUT);
-    let waiter = story.blocks(2, async move |t| t.lock(lock).await);
-    story.cut(1, 2);
-    story.does(1, async move |t| t.unlock(lock).await);
-    story.world.mend();
-    assert!(!story.is_done(&waiter), "the token was not lost");
-    story.world.run_for(TIMEOUT / 10);
-    assert!(story.is_done(&waiter));
-}
