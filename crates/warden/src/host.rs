@@ -623,7 +623,9 @@ impl Host for Machine {
         let mut workers =
             shares.iter().flat_map(|share| share.processes.keys().map(move |&worker| (worker, share)));
         let checked = workers.try_for_each(|(worker, share)| {
-            process::check_backing(&process::blueprint(worker, share), stays)
+            let blueprint = process::blueprint(worker, share);
+            super::processor::check(&blueprint.processor)
+                .and_then(|()| process::check_backing(&blueprint, stays))
         });
         checked.map_err(|what| Failure::Obstacle(format!("{what} on {}", self.term.host(self.term.me()))))
     }
@@ -840,6 +842,7 @@ impl Host for Machine {
         self.await_workers(|phase| !matches!(phase, Phase::Asked))?;
         Ok(self.term.with(|state| {
             let mut census = state.run.workers.departed.clone();
+            census.has_settling = !state.run.workers.settling.is_empty();
             for (&id, worker) in &state.run.workers.all {
                 if let Phase::Paused(standing) = &worker.phase {
                     census.add_standing(id, standing.barrier, &standing.tally.passes);
@@ -863,7 +866,6 @@ impl Host for Machine {
         if !matches!(self.term.rules().job.mode, Mode::Ranks(_)) {
             self.halt(written).await?;
         }
-        self.budget = Budget::new(self.term.warden.setting.job.copies);
         let (term, durable) = (&self.term, self.term.warden.folder.is_some());
         super::user_signals::check_passed_on(term)?;
         super::user_signals::read_boards(term)?;
@@ -903,10 +905,15 @@ impl Host for Machine {
         })
     }
 
-    fn read_pages(&mut self, pages: &PageMap, earlier: &LocalCheckpoint) -> Result<Vec<Share>, Failure> {
+    fn read_pages(
+        &mut self,
+        pages: &PageMap,
+        earlier: &LocalCheckpoint,
+        is_budgeted: bool,
+    ) -> Result<Vec<Share>, Failure> {
         let image = File::open(&self.image)?;
         read_in_parts(&Vec::from_iter(pages.blocks()), |&(block, pages), part| {
-            let fill = process::pages_of(&image, &self.budget);
+            let fill = process::pages_of(&image, is_budgeted.then_some(&self.budget));
             Ok(runs(block.pages(pages)).try_for_each(|run| part.read(None, run, &fill, earlier))?)
         })
     }

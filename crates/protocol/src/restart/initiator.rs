@@ -16,12 +16,15 @@ mod haste;
 mod holdings;
 mod opening;
 mod output;
+mod patience;
 mod regroup;
 mod room;
 mod salvage;
 
-use super::cut::{deal_pages, draft_of, heaviest_load, is_consistent};
+use super::cut::{heaviest_load, is_consistent};
 use super::interruption::{IS_TOO_SLOW, is_cancellation};
+use super::placement::{Layout, place};
+use super::rounds::Rounds;
 use super::succession::NO_CHECKPOINT;
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use super::{
@@ -29,6 +32,7 @@ use super::{
 };
 use crate::job::{Ending, Mode};
 use lockclock_memory::PAGE_SIZE;
+use patience::{PAUSE_PATIENCE, Patience};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,13 +50,11 @@ const RUN_PER_FIRST_COST: u32 = 8;
 /// at the latest.
 const GUESSED_RATE: f64 = 200e6;
 const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(50);
+/// With its rounds and its second copies, and on the slowest machine, it takes about so many times that.
+const WHOLE_PER_GUESS: u32 = 8;
 /// Each is begun early enough to be whole when the last is this old, unless the job would then run less than so many times as long as it pauses.
 const MOST_AT_RISK: Duration = Duration::from_secs(60);
 const LEAST_RUN_PER_PAUSE: u32 = 16;
-/// How long the job is kept waiting for its last worker to stand still.
-const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
-/// With `--data` that time begins again at each new record of the undo log, for so long in all.
-const LOGGING_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a job that resumes waits for the earlier one's standard input before it says so.
 const INPUT_REMARK: Duration = Duration::from_secs(8);
 /// How much sooner than any warden a worker may get a SIGTERM that is for every process.
@@ -78,6 +80,10 @@ struct Initiator<'a, D> {
     term: &'a D,
     /// Of the last whole checkpoint.
     manifest: Manifest,
+    /// When that was cut, or else when the workers began to run.
+    saved_at: Duration,
+    layout: Layout,
+    rounds: Rounds,
     attempts: u32,
     early: exposure::Early,
     setbacks: best_effort::Setbacks,
@@ -85,8 +91,8 @@ struct Initiator<'a, D> {
     warnings: BTreeSet<String>,
     stragglers: super::stragglers::Stragglers,
     pause_patience: Duration,
-    /// How long the workers stood still for the last attempt.
-    last_pause: Duration,
+    /// How long the workers stood still for the last attempt, and for the one before.
+    pauses: [Duration; 2],
     /// How many machines the job's checkpoints need, as far as that attempt could tell.
     machines_needed: u64,
     /// Whether output waits in the manifest for a new head.
@@ -100,9 +106,13 @@ struct Initiator<'a, D> {
 /// Conducts one incarnation, until it or the job is over.
 pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
     let (manifest, early, setbacks, warnings, stragglers) = Default::default();
+    let job = term.rules().job;
     let mut initiator = Initiator {
         term,
         manifest,
+        saved_at: Duration::ZERO,
+        layout: term.incarnation().layout(job.copies.into()),
+        rounds: Rounds::new(term.incarnation().members.len(), job.limits.drafted_pages),
         attempts: 0,
         early,
         setbacks,
@@ -110,7 +120,7 @@ pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
         warnings,
         stragglers,
         pause_patience: PAUSE_PATIENCE,
-        last_pause: Duration::ZERO,
+        pauses: [MOST_AT_RISK / LEAST_RUN_PER_PAUSE / 2; 2],
         machines_needed: 0,
         awaits_reader: false,
         allows_spills: false,
@@ -128,6 +138,12 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
 /// How many of the last bytes of output are neither in a whole line nor in a whole piece of one.
 fn unfinished(output: &[u8]) -> usize {
     output.iter().rev().take_while(|&&byte| byte != b'\n').count() % LINE_PIECE
+}
+
+/// How long the job runs before its first attempt, if copying for that would take so long now.
+fn first_run(guess: Duration) -> Duration {
+    let in_time = MOST_AT_RISK.saturating_sub(guess * WHOLE_PER_GUESS).max(MOST_AT_RISK / 2);
+    MAX_FIRST_INTERVAL.min(guess * RUN_PER_COST).min(in_time)
 }
 
 /// Adds output to what is left of the earlier, which is mostly little. No second copy of the new is made.
@@ -314,7 +330,7 @@ impl<D: Driver> Initiator<'_, D> {
             return Err(stop(reason.unwrap_or(what)));
         }
         info!(incarnation = incarnation.number, "the workers run");
-        self.early.since = term.now();
+        (self.early.since, self.saved_at) = (term.now(), term.now());
         term.change(|state| state.agreement.note_running())
     }
 
@@ -427,11 +443,9 @@ impl<D: Driver> Initiator<'_, D> {
             let had_none = self.manifest.cost.count == self.early.count;
             // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
             if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
-                let guess = self.guess_cost().await?;
-                let due = begun
-                    + MAX_FIRST_INTERVAL.min(guess * RUN_PER_COST).min(MOST_AT_RISK.saturating_sub(guess));
+                let due = begun + first_run(self.guess_cost().await?);
                 if term.now() < due {
-                    interval = MIN_INTERVAL.max(due.saturating_sub(term.now()));
+                    interval = (due - term.now()).clamp(MIN_INTERVAL, 2 * MIN_INTERVAL);
                     continue;
                 }
             }
@@ -440,7 +454,7 @@ impl<D: Driver> Initiator<'_, D> {
             let is_whole = self.attempt(false).await?.is_ok();
             // Sending goes on beside the program, but one that needs the network itself then hardly moves.
             let cost = term.now() - start;
-            let longest = longest_run(cost, self.last_pause, is_whole);
+            let longest = longest_run(cost, self.usual_pause(), is_whole);
             self.early.charge(term.now(), cost, is_whole, longest);
             if !is_whole {
                 self.bound_output().await?;
@@ -455,6 +469,11 @@ impl<D: Driver> Initiator<'_, D> {
                 }
             };
         }
+    }
+
+    /// What the next is expected to be. One long pause, as for a starved machine, must not put many minutes at risk.
+    fn usual_pause(&self) -> Duration {
+        self.pauses[0].min(self.pauses[1])
     }
 
     /// Tries for a while, since what is in the way may soon be gone, as a child is. Then ends the job.
@@ -605,8 +624,8 @@ impl<D: Driver> Initiator<'_, D> {
 
     /// The members that are shutting down, if no other has had SIGTERM by the time that it would, and the job can do without them.
     async fn leavers(&self) -> Result<Vec<Peer>, Over> {
-        let (incarnation, copies) = (self.term.incarnation(), self.term.rules().job.copies);
-        let (layout, kept) = (incarnation.layout(copies.into()), incarnation.changes.refusal.as_ref());
+        let incarnation = self.term.incarnation();
+        let (layout, kept) = (&self.layout, incarnation.changes.refusal.as_ref());
         let must_stop = |state: &mut State| {
             let all = &state.run.terminations;
             let is_leaving = |peer: &Peer| all.contains_key(peer);
@@ -727,9 +746,10 @@ impl<D: Driver> Initiator<'_, D> {
         if !is_last {
             let _ = self.ask(Order::Go).await?;
         }
-        self.last_pause = self.term.now() - start - drafting;
-        let ((manifest, output), pause) = (cut?, self.last_pause);
+        self.pauses = [self.term.now() - start - drafting, self.pauses[0]];
+        let ((manifest, output), pause, saved_at) = (cut?, self.pauses[0], self.term.now());
         let manifest = self.store(manifest, pause, is_last).await?;
+        self.saved_at = saved_at;
         let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
         self.commit(manifest, output).await?;
         info!(count, ?pause, ?drafting, whole = ?(self.term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
@@ -737,7 +757,12 @@ impl<D: Driver> Initiator<'_, D> {
     }
 
     /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
-    async fn store(&self, manifest: Manifest, pause: Duration, is_last: bool) -> Result<Manifest, Failure> {
+    async fn store(
+        &mut self,
+        manifest: Manifest,
+        pause: Duration,
+        is_last: bool,
+    ) -> Result<Manifest, Failure> {
         let judge = |what: String| match what == HAS_ENDED
             || what.ends_with(HAS_SEEN_SIGTERM)
             || is_cancellation(&what)
@@ -746,18 +771,14 @@ impl<D: Driver> Initiator<'_, D> {
             false => self.term.stop(what).into(),
         };
         let reports = self.ask(Order::Compose).await?.map_err(judge)?;
-        let deliveries = || reports.iter().flat_map(|it| &it.bytes_for);
-        let bytes_for = |member| deliveries().filter(|it| it.0 == member).map(|it| it.1).sum::<u64>();
-        let members = &self.term.incarnation().members;
-        if members.iter().zip(&reports).any(|(&member, it)| bytes_for(member) > it.room) {
-            return Err(Failure::Obstacle(IS_TOO_LARGE.into()));
-        }
-        let (bytes_sent, bytes_kept) =
-            (deliveries().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
+        let (moves, bytes_sent) = place(&self.layout, &self.term.incarnation().members, &reports)
+            .ok_or_else(|| Failure::Obstacle(IS_TOO_LARGE.into()))?;
+        let bytes_kept = reports.iter().map(|it| it.bytes_kept).sum();
         let cost =
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
         let workers = reports.into_iter().flat_map(|it| it.workers).collect();
-        self.ask_in_time(Order::Store, is_last).await?.map_err(judge)?;
+        self.ask_in_time(Order::Store(moves.clone()), is_last).await?.map_err(judge)?;
+        moves.into_iter().for_each(|(share, holders)| self.layout[share] = holders);
         Ok(Manifest { cost, workers, ..manifest })
     }
 
@@ -785,36 +806,19 @@ impl<D: Driver> Initiator<'_, D> {
         may_draft: bool,
         drafting: &mut Duration,
     ) -> Result<(Manifest, usize), Failure> {
-        let job = self.term.rules().job;
-        let (mut manifest, mut reports) = self.prepare().await?;
-        self.compare_rooms(&reports).await?;
-        self.count_machines(&reports);
-        let mut dealt = deal_pages(&reports, 0, job.copies);
-        if may_draft && let Some(draft) = draft_of(&dealt, &reports, job.limits.drafted_pages) {
-            let _ = self.ask(Order::Go).await?;
-            let start = self.term.now();
-            let outcome = self.draft(draft, is_last).await;
-            *drafting = self.term.now() - start;
-            let (drafted, unread) = outcome?;
-            (manifest, reports) = self.prepare().await?;
-            for (report, pages) in reports.iter_mut().zip(unread) {
-                planted::bug!(UnreadDraftForgotten => continue);
-                report.written.add(pages.blocks());
-            }
-            dealt = deal_pages(&reports, drafted, job.copies);
-        }
+        let (manifest, reports, dealt) = self.find_last_cut(is_last, may_draft, drafting).await?;
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
         let (files, premises) = sum_up(reports);
-        let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0]).collect();
+        let savers = self.layout.iter().map(|holders| holders[0]).collect();
         let manifest = Manifest { savers, input_read, files, premises, ..manifest };
         self.ask_in_time(Order::Save(dealt), is_last).await?.map_err(Failure::Obstacle)?;
         Ok((manifest, output))
     }
 
     async fn pause(&mut self) -> Result<Census, Failure> {
-        let (start, mut earlier) = (self.term.now(), Census::default());
-        let (mut progress, mut logged) = (start, 0);
-        while self.term.now() - progress < self.pause_patience {
+        let (rules, mut earlier) = (self.term.rules(), Census::default());
+        let mut patience = Patience::new(self.term.now(), self.pause_patience, rules.job.failure_timeout);
+        while !patience.has_run_out(self.term.now()) {
             // A worker that waits for this cannot stand still.
             self.gather().await?;
             // Nor can one whose first touch is held.
@@ -826,13 +830,12 @@ impl<D: Driver> Initiator<'_, D> {
             } else if is_consistent(&earlier, &later) {
                 return Ok(later);
             }
+            patience.handle_census(&later, self.term.now());
             earlier = later;
-            // A worker whose call waits in line for the disks cannot stand still either, but that line is getting shorter.
-            let now_logged =
-                self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
-            let may_wait = self.term.rules().has_data && self.term.now() - start < LOGGING_PATIENCE;
-            if std::mem::replace(&mut logged, now_logged) < now_logged && may_wait {
-                progress = self.term.now();
+            if rules.has_data {
+                let logged =
+                    self.term.change(|state| state.heritage.as_ref().map_or(0, |it| it.undo.0.len()))?;
+                patience.handle_log(logged, self.term.now());
             }
         }
         let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));

@@ -58,6 +58,8 @@ pub enum Twist {
         /// Whether the job has named `restart`.
         is_named: bool,
     },
+    /// Among the usual faults, drafts take several rounds, and one of four machines after another has no room for any of a checkpoint.
+    Rounds,
     /// Among the usual faults, many checkpoints are put off, and the machines have room for only a few records and lines of output.
     Cramped {
         /// Whether the job has named `restart`.
@@ -198,18 +200,23 @@ impl Plan {
     }
 }
 
-/// Runs a random program, which begins with reductions if it `has_reductions`.
-pub fn run(limits: Limits, signals: u32, has_reductions: bool, mut dice: Dice) -> Tally {
+/// Runs a random program, which begins with reductions or depots if the trial is of those.
+pub fn run(limits: Limits, signals: u32, trial: Trial, mut dice: Dice) -> Tally {
     let (workers, seed) = (draw_workers(&mut dice), dice.roll(0..=u64::MAX));
     let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
     setup.signals = signals;
     setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
+    if trial == Trial::Depots {
+        setup.job.consistency = Consistency::Release;
+    }
     let mode = setup.job.mode;
     let draw = move || {
         let mut program =
             RandomProgram::draw(mode, workers, &mut Dice::new(seed)).with_discards().without_regions();
-        if has_reductions {
-            program.begin_with_reductions(limits, false);
+        match trial {
+            Trial::Reductions => program.begin_with_reductions(limits, false),
+            Trial::Depots => program.begin_with_depots(),
+            _ => {}
         }
         Rc::new(program)
     };
@@ -264,8 +271,11 @@ pub fn run_under(
     if matches!(twist, Some(Twist::Crowded(_))) {
         (job.machines, job.copies) = (4, 2);
     }
-    if matches!(twist, Some(Twist::Pressed { .. } | Twist::Stuck)) {
+    if matches!(twist, Some(Twist::Pressed { .. } | Twist::Rounds | Twist::Stuck)) {
         (job.machines, job.copies, job.limits.drafted_pages, job.limits.checkpoint_blocks) = (4, 2, 1, 1);
+    }
+    if twist == Some(Twist::Rounds) {
+        (job.racks, job.limits.pages_closed_at_cut) = (Racks::default(), 1);
     }
     if matches!(twist, Some(Twist::AfterReturn(_))) {
         (job.machines, job.copies) = (3, 2);
@@ -284,6 +294,7 @@ pub fn run_under(
             Plan { has_data: false, obstacles: dice.pick(&[0, 5, 20]), size: dice.pick(&[256, 2048]), ..plan }
         }
         Some(Twist::Pressed { is_named }) => Plan { has_data: plan.has_data && is_named, ..plan },
+        Some(Twist::Rounds) => Plan { has_data: false, ..plan },
         Some(Twist::Stuck) => Plan { has_data: true, obstacles: 0, every: Duration::from_secs(1), ..plan },
         _ => plan,
     };

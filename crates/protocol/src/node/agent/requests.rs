@@ -53,6 +53,7 @@ impl Agent {
             || self.ordering.is_writer(worker));
         if !matches!(request, Request::Fetch { .. }) {
             self.pages.begin_era();
+            self.pages.end_due(worker);
         }
         if request.is_answered() {
             self.pages.note_request(worker, self.locks.holds_any(worker), cx);
@@ -169,6 +170,10 @@ impl Agent {
                 self.pages.foresee(&pages, cx);
                 let pages = self.pages.take_back(worker, false, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
+            }
+            Request::Allocated(pages) => {
+                self.pages.note_allocation(pages);
+                self.reply(worker, Ok(Answer::Done), Done::default(), cx);
             }
             Request::Refresh | Request::Sit => {
                 if let Request::Sit = request {
