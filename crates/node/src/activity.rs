@@ -67,6 +67,10 @@ impl Activity {
         self.leaving && self.waits.is_none()
     }
 
+    pub fn awaits_lock(&self) -> bool {
+        matches!(self.waits, Some((Wait::Lock(_), _)))
+    }
+
     pub fn handle_request(&mut self, request: &Request, now: Time) {
         self.requests += 1;
         let wait = match *request {

@@ -12,6 +12,7 @@ mod disk;
 pub mod emulation;
 pub mod enquiry;
 pub mod figures;
+mod huddle;
 mod keepalive;
 mod launcher;
 pub mod net;

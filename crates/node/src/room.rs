@@ -1,6 +1,7 @@
 //! How a machine's cores are shared among its nodes, and whether any are spare for waiting without sleeping.
 
 use crate::crowd::Crowd;
+use crate::huddle::Huddle;
 use crate::plan::Plan;
 use crate::reserve::{Reserve, set_of};
 use crate::turns::Turns;
@@ -30,6 +31,7 @@ pub struct CoreShare {
     crowd: Crowd,
     pub reserve: Reserve,
     pub turns: Turns,
+    pub huddle: Huddle,
 }
 
 impl CoreShare {
@@ -68,6 +70,7 @@ impl CoreShare {
             is_overfilled: here > usable,
             crowd: Crowd::default(),
             reserve,
+            huddle: Huddle::new(sched_getaffinity(None).ok().filter(|_| may_reserve)),
             turns: Turns::new(
                 sched_getaffinity(None).unwrap_or_default(),
                 if may_reserve { mine } else { &[] },
@@ -84,7 +87,13 @@ impl CoreShare {
 
     /// Whether the node can spin and still leave a core to so many workers each.
     pub fn fits(&self, workers: usize) -> bool {
-        workers < self.cores && !self.crowd.is_there()
+        workers < self.cores && !self.crowd.is_there() && !self.huddle.is_on()
+    }
+
+    /// Whether so many workers may share one core with the node. Fewer have one each, and more have [`Turns`].
+    pub fn may_huddle(&self, workers: usize) -> bool {
+        let would_yield = workers >= self.cores && workers.div_ceil(SHARERS) < self.cores;
+        would_yield && !self.crowd.is_there() && !self.reserve.is_on() && !self.turns.is_on()
     }
 
     /// Whether so many workers outnumber the node's cores, and take turns on them.

@@ -382,6 +382,7 @@ impl Workers {
                 self.room.reserve.note_running(running, self.last_heard);
                 if let Request::Acquire { .. } = request {
                     self.room.reserve.note_acquire();
+                    self.room.huddle.note_acquire();
                 }
             }
             Err(Garbled) => worker.kill(),
@@ -431,6 +432,9 @@ impl Workers {
             && let Some(&(_, seat)) = seats.first()
         {
             self.rank_team(id, seat);
+        }
+        if let Reply::Next = reply {
+            self.room.huddle.note_next(now - self.last_heard);
         }
         if matches!(reply, Reply::Next) && self.may_pin() {
             let core = self.room.turns.give_core(self.workers.len() - self.waiting.len(), now);
@@ -520,6 +524,25 @@ impl Workers {
         ) {
             self.switchboard.set_corner(self.room.reserve.apply(send_thread));
         }
+        if self.room.huddle.is_due() {
+            self.decide_on_huddle(now);
+        }
+    }
+
+    fn decide_on_huddle(&mut self, now: Time) {
+        let is_allowed = self.room.may_huddle(self.workers.len());
+        let in_line = || self.workers.values().filter(|worker| worker.activity.awaits_lock()).count();
+        let are_in_line = is_allowed && 2 * in_line() > self.workers.len();
+        if let Some(corner) = self.room.huddle.decide(is_allowed, are_in_line, now) {
+            tracing::debug!(?corner, "the workers have another place to wait in line");
+            self.switchboard.set_corner(corner);
+            self.show_manner();
+        }
+    }
+
+    /// Whether they and the node share one core.
+    pub fn are_huddled(&self) -> bool {
+        self.room.huddle.is_on()
     }
 
     /// The cores that they leave to the node while it is busy.

@@ -1,4 +1,4 @@
-//! The cores to which a worker keeps while it waits, so that its node has the others.
+//! The cores to which a worker keeps while it waits, so that its node has the others, or finds it on its own.
 //!
 //! It has all its cores back before its program goes on, or a handler of that runs. So no program counts fewer, and no thread or child inherits them.
 
@@ -38,8 +38,10 @@ impl Corner {
 
     /// Has the calling thread keep to those of its cores that lie here, if any does, until it [leaves](leave). One that is here already
     /// is left free, which spares four system calls: the scheduler seldom moves it to a core on which a node spins.
+    /// But a corner of one core is the node's own, and the scheduler would wake the thread anywhere else.
     pub fn enter(self) {
-        if self != Self::NONE && !(self.first.into()..self.end.into()).contains(&sched_getcpu()) {
+        let cores = usize::from(self.first)..usize::from(self.end);
+        if cores.len() == 1 || !cores.is_empty() && !cores.contains(&sched_getcpu()) {
             self.keep_to();
         }
     }
@@ -79,7 +81,7 @@ mod tests {
     fn a_thread_has_its_own_cores_again_afterwards() {
         let own = sched_getaffinity(None).unwrap();
         let first = (0..).find(|&core| own.is_set(core.into())).unwrap();
-        Corner { first, end: first + 1 }.keep_to();
+        Corner { first, end: first + 1 }.enter();
         assert_eq!(sched_getaffinity(None).unwrap().count(), 1);
         leave();
         assert_eq!(sched_getaffinity(None), Ok(own));

@@ -349,7 +349,8 @@ impl<'a> Daemon<'a> {
         let sending = (!self.sendings.is_idle()).then_some(sendings::REPEAT);
         let cores = self.workers.reserve().is_on().then_some(crate::reserve::SPAN);
         let turns = self.workers.turns().is_on().then_some(crate::turns::SPAN);
-        let sleep = [protocol, self.network.due(), cores, turns, ending, sample, signal, sending]
+        let huddle = self.workers.are_huddled().then_some(crate::huddle::SPAN);
+        let sleep = [protocol, self.network.due(), cores, turns, huddle, ending, sample, signal, sending]
             .into_iter()
             .flatten()
             .min();
