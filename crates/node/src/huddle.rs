@@ -3,10 +3,12 @@
 //! The machine's cores have then halted by the time that it comes. Each turn would wake two or three of them, and on a crowded
 //! host each wake-up waits for the hypervisor, for a millisecond or more. Turns are taken one at a time anyway. So the node keeps to
 //! the core that it is on, its workers sleep in that [`Corner`], and nobody spins or is woken ahead (journal 3402).
+//! Where cores wake promptly that is slower, so it is done only while the [`Host`] steals much of the machine's time.
 
 use crate::reserve::{move_task, set_free, set_of};
 use lockclock_protocol::Time;
 use lockclock_sys::corner::Corner;
+use lockclock_sys::stolen::Ticks;
 use rustix::thread::{CpuSet, sched_getcpu};
 use std::time::Duration;
 
@@ -18,6 +20,33 @@ const COLD: Duration = Duration::from_millis(10);
 const WARM_ACQUIRES: u32 = 128;
 /// The node has all its cores again once most workers have been out of line for so long.
 pub const SPAN: Duration = Duration::from_millis(50);
+
+/// A host is crowded if it steals so much time for each unit that the machine works. That is judged by so many ticks, and no more often.
+const CROWDED_THEFT: f64 = 0.25;
+const LEAST_TICKS: u64 = 30;
+const LOOK_GAP: Duration = Duration::from_millis(500);
+
+/// What a node has seen of its hypervisor.
+#[derive(Default)]
+pub struct Host {
+    is_crowded: bool,
+    judged: Ticks,
+    next_look: Time,
+}
+
+impl Host {
+    pub fn is_crowded(&mut self, look: impl FnOnce() -> Ticks, now: Time) -> bool {
+        if now >= self.next_look {
+            self.next_look = now + LOOK_GAP;
+            let ticks = look();
+            if ticks.worked + ticks.stolen >= self.judged.worked + self.judged.stolen + LEAST_TICKS {
+                self.is_crowded =
+                    ticks.stolen_since(std::mem::replace(&mut self.judged, ticks)) >= CROWDED_THEFT;
+            }
+        }
+        self.is_crowded
+    }
+}
 
 /// One node's.
 #[derive(Default)]
@@ -123,7 +152,18 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_is_bound_or_crowded_keeps_its_cores() {
+    fn a_host_is_judged_by_its_latest_ticks_once_there_are_enough() {
+        let (mut host, mut now) = (Host::default(), Time(0));
+        let verdicts = [(1000, 0), (1005, 5), (1030, 20), (1035, 20), (1100, 25)].map(|(worked, stolen)| {
+            now = now + LOOK_GAP;
+            host.is_crowded(|| Ticks { worked, stolen }, now)
+        });
+        assert_eq!(verdicts, [false, false, true, true, false]);
+        assert!(!host.is_crowded(|| unreachable!("it has just looked"), now));
+    }
+
+    #[test]
+    fn a_node_that_is_bound_or_not_allowed_keeps_its_cores() {
         assert!(!after(&mut Huddle::new(None), 100, 7, COLD));
         let huddle = &mut new();
         assert!(after(huddle, 100, 7, COLD));

@@ -1,13 +1,14 @@
 //! How a machine's cores are shared among its nodes, and whether any are spare for waiting without sleeping.
 
 use crate::crowd::Crowd;
-use crate::huddle::Huddle;
+use crate::huddle::{Host, Huddle};
 use crate::plan::Plan;
 use crate::reserve::{Reserve, set_of};
 use crate::turns::Turns;
 use lockclock_protocol::{Slot, Time};
 use lockclock_sys::corner::is_binding_asked_for;
 use lockclock_sys::spin::Manner;
+use lockclock_sys::stolen::Ticks;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::num::NonZeroU16;
 use std::time::Duration;
@@ -29,6 +30,7 @@ pub struct CoreShare {
     /// Whether the machine has more ranks than cores.
     is_overfilled: bool,
     crowd: Crowd,
+    host: Host,
     pub reserve: Reserve,
     pub turns: Turns,
     pub huddle: Huddle,
@@ -69,6 +71,7 @@ impl CoreShare {
             usable,
             is_overfilled: here > usable,
             crowd: Crowd::default(),
+            host: Host::default(),
             reserve,
             huddle: Huddle::new(sched_getaffinity(None).ok().filter(|_| may_reserve)),
             turns: Turns::new(
@@ -91,9 +94,10 @@ impl CoreShare {
     }
 
     /// Whether so many workers may share one core with the node. Fewer have one each, and more have [`Turns`].
-    pub fn may_huddle(&self, workers: usize) -> bool {
+    pub fn may_huddle(&mut self, workers: usize, now: Time) -> bool {
         let would_yield = workers >= self.cores && workers.div_ceil(SHARERS) < self.cores;
-        would_yield && !self.crowd.is_there() && !self.reserve.is_on() && !self.turns.is_on()
+        let has_cores = !self.crowd.is_there() && !self.reserve.is_on() && !self.turns.is_on();
+        would_yield && has_cores && self.host.is_crowded(Ticks::now, now)
     }
 
     /// Whether so many workers outnumber the node's cores, and take turns on them.

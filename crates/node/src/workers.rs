@@ -427,7 +427,8 @@ impl Workers {
 
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply, now: Time) {
-        let shares_core = !self.leave_room();
+        // In a huddle, those that have had their turns must run too, or the line would be empty after one round.
+        let shares_core = !self.leave_room() && !self.room.huddle.is_on();
         if let Reply::Done(Done { seats, .. }) = reply
             && let Some(&(_, seat)) = seats.first()
         {
@@ -530,7 +531,7 @@ impl Workers {
     }
 
     fn decide_on_huddle(&mut self, now: Time) {
-        let is_allowed = self.room.may_huddle(self.workers.len());
+        let is_allowed = self.room.may_huddle(self.workers.len(), now);
         let in_line = || self.workers.values().filter(|worker| worker.activity.awaits_lock()).count();
         let are_in_line = is_allowed && 2 * in_line() > self.workers.len();
         if let Some(corner) = self.room.huddle.decide(is_allowed, are_in_line, now) {
