@@ -4,6 +4,7 @@ mod ahead;
 mod bindings;
 mod budgets;
 mod carried;
+mod cells;
 mod conditions;
 mod crowd;
 mod cuts;
