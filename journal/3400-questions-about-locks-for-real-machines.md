@@ -9,3 +9,5 @@ These were written before the machines were borrowed.
 3. **Is the answer right if a machine is lost at their peak?**
 
 The answers raised a fourth, for eight machines. **Why does a turn at a busy lock take 0.35 ms there,** and not 0.1? It depends on halted virtual cores, which a crowded host of our own never has.
+
+The answers are in [3402](3402-waking-halted-cores.md) and [3403](3403-where-a-busy-locks-time-goes.md).

@@ -545,6 +545,10 @@ These replace the guesses of 742, and entries 841, 891, 892, 922, 951, 970, 1000
 - [Every way to store](3241-every-way-to-store.md)
 - [Each dimension of a section](3242-each-dimension-of-a-section.md)
 - [A watched counter](3243-a-watched-counter.md)
+- [Questions about locks for 64 real machines](3400-questions-about-locks-for-real-machines.md)
+- [No clock call in a section](3401-no-clock-call-in-a-section.md)
+- [Waking halted cores](3402-waking-halted-cores.md)
+- [Where a busy lock's time goes](3403-where-a-busy-locks-time-goes.md)
 - [Fetching while a node waits](3430-fetching-while-a-node-waits.md)
 - [A section's usual pages, together](3431-usual-pages.md)
 - [What busy locks still wait for](3432-what-busy-locks-still-wait-for.md)
