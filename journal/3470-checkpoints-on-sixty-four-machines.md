@@ -15,7 +15,7 @@ One machine has neither the memory nor the links for a `main` that fills 31 GB w
 `survey --threads 256 --shots 2048 --area 7000 --log 1`, on 64 virtual machines of four cores and 16 GB, at least 2 ms apart, without link-time optimisation. Each figure is of one run.
 Every machine sampled its processor, traffic and memory once a second, and the initiator logged each order. A loss kills a machine's processes without closing their connections.
 
-There were two rentals. Natively the first made 15 to 16 shots a second in all, and the second 22 to 25, so compare only within one. In both, the slowest machine was several times slower than the median.
+There were three rentals. Natively the first made 15 to 16 shots a second in all, the second 22 to 25, and the third 20, so compare only within one. In the first two, the slowest machine was several times slower than the median.
 Every `survey` gave the digest `9946a5e8eb58e836` of the earlier entries, and passed its own check. Every `snapshots` gave the sum of its native parts.
 
 ## The first three steps had made it worse
@@ -26,7 +26,7 @@ Every `survey` gave the digest `9946a5e8eb58e836` of the earlier entries, and pa
 | `db2c9f4c`, with entries 3281 to 3283 | **383 s** | at 156 s, of 26 GB | **77 s** | over 300 s |
 
 We had expected the whole model by 110 s. The draft no longer waited for `main`'s pages, so the cut came in the middle of the fill, with 14 GB unread. The node then spilled 11 GB during the pause, and the warden fetched each page back at 170 MB/s and sent it out again.
-After that pause the next attempt was due in twenty minutes. [Rounds](3450-drafting-in-rounds.md), and [letting spills move the pages](3452-each-page-crosses-once.md), answer that. All that follows has them (`414a2c4c`), on the second rental.
+After that pause the next attempt was due in twenty minutes. [Rounds](3450-drafting-in-rounds.md), and [letting spills move the pages](3452-each-page-crosses-once.md), answer that. The next two sections have them (`414a2c4c`), on the second rental.
 
 ## Where the time goes
 
@@ -68,13 +68,23 @@ An acquire that reached a node took 19 µs, and the slowest 1% 3.2 ms; a page 39
 ## What else the runs found
 
 - **A `main` that had gone back no longer spread its model early.** It filled its new machine, the checkpoint was dropped for lack of room, and the next paused for 32 s, since a barred job took no draft. Both are mended. The repeat had pauses of 1.6 s at most, and kept its checkpoints.
-- **One slow machine cancelled the checkpoint at SIGTERM,** on the first rental, and `snapshots` [lost all its work](bugs/disks-one_slow_machine_cancelled_the_checkpoint_at_sigterm.md). That very run was not repeated.
-- **With `--data`, each cut took 1.2 to 5 s,** where it took 0.2 to 0.4 without. Every member logs something in it, and every disk synced once for each. Waiting notes now share a sync, and `survey`'s cuts with `--data` took 0.2 to 1.0 s. That is another program on another rental.
+- **One slow machine cancelled the checkpoint at SIGTERM,** on the first rental, and `snapshots` [lost all its work](bugs/disks-one_slow_machine_cancelled_the_checkpoint_at_sigterm.md). That is mended.
+- **With `--data`, each cut took 1.2 to 5 s,** where it took 0.2 to 0.4 without. Every member logs something in it, and every disk synced once for each. Waiting notes now share a sync, and the same cuts took 0.2 to 0.4 s on the third rental.
 - **Rounds that gain nothing.** Two of three attempts of `snapshots` had eleven cuts, and one paused for 5.9 s in all, where its first had taken 2.0. Rounds now end when they no longer shrink.
 - **A starved machine was drained during a fill,** though it had no thread yet. That stalled the job for 10 s. It is in the 262 s above, and is not mended.
+
+## With those mended
+
+`91636560`, on the third rental.
+
+| Job | |
+|---|---|
+| `survey` | 243 s, against a limit of 176. Its whole model was in a checkpoint after 99 s. Pauses were at most 0.9 s, and at most 55 s were at risk |
+| `snapshots`, which loses a machine after 75 s | 165 s: a stall of 8 s, and 29 s of work. Each attempt had three or four cuts, paused for at most 1.8 s in all, and was whole after 11 s. At most 53 s were at risk |
+| `snapshots --shots 3072` with `--data`, and SIGTERM while its first checkpoint is sent | It stopped after 15 s, with that checkpoint and one more. The resumed job ran after 4 s |
 
 ## What stands in the way
 
 1. **`main`'s one machine, for 106 of 225 s.** Its node takes over a core and its kernel two, and the link is seldom full. The sum's 31 s are mostly fresh memory: that machine's node grows by 5 GB.
-2. **The slowest machine, in every order.** `snapshots` sends 600 MB from each. Most had finished after 5 s, and the last after 9 to 14. So a job that rewrites everything still had 68 s at risk.
+2. **The slowest machine, in every order.** `snapshots` sends 600 MB from each. On the first rental most had finished after 5 s, and the last after 9 to 12. The time at risk of a job that rewrites everything depends on that: 68 s on the second rental, and 53 on the third.
 3. **A lost machine's team is spread over several others.** Its barriers then cross the network, and it was among the last three in both runs, with 10 and 16 shots. The tail grew from 6 s to 9 and 15. Moving a team whole would halve one machine's speed instead, and was not tried.
