@@ -41,7 +41,7 @@ Most of `rain`'s processor time is its node's spinning. No machine sent over 24 
 | `mail` | 2,400 | 206; 203; 206 | 1,193; 1,121; 1,106 | 97; 107; 103 | 553; 547; 540 |
 | `bank` | 3,100 | 911; 927; 976 | 1,281; 1,250; 1,268 | 413; 395; 411 | 398; 403; 398 |
 
-**`rain` and `tape` miss half their limits.** With sealed pages `stock` made 509, in one run on a crowded host, which is over 40% of its limit.
+**`rain` and `tape` miss half their limits.** With sealed pages, as `52d20dc41` and on a disturbed host, `rain` made 1,039, 1,021 and 1,139, `tape` 816, 775 and 783, and `stock` 588, 579 and 614, which is over 40% of its limit.
 
 | In the same runs; wire bytes are within 3% but for the first row, which fell 5% | 0.5.0 | Then |
 |---|---|---|
@@ -52,6 +52,7 @@ Most of `rain`'s processor time is its node's spinning. No machine sent over 24 
 | `survey --threads 16 --shots 16 --steps 400` on four nodes, s | 5.1; 5.4; 5.4 | 4.7; 5.0; 6.1 |
 
 `scatter`'s medians lost 12% and 6%. A set a little earlier gave the first 62, 73, 86 and then 81, 83, 80, so these runs cannot show a loss of 5%, nor exclude one.
+A last set, with sealed pages, says nothing of speed: on that disturbed host 0.5.0 itself varied up to fivefold. Its bytes were level but for `scatter --locks 8`, whose bytes follow its pace: 3,794, 3,971 and 5,356, and then 5,053, 4,914 and 5,609.
 
 ## What stands in the way
 
