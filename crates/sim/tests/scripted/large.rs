@@ -165,12 +165,10 @@ fn a_large_section_overwrites_what_a_small_one_has_left_with_the_lock() {
 #[test]
 pub fn a_page_that_has_a_locks_bytes_is_released_with_stamps_and_not_stored() {
     let (mut story, image) = with_an_image();
-    image.stack_by(&mut story, [2]);
     story.writes(2, image.0, image.page(5), 7);
-    let before = story.total(|it| it.pages_stored);
     image.stack_by(&mut story, [2]);
 
-    assert_eq!(story.total(|it| it.pages_stored) - before, PAGES - 1, "a page with stamps is stored");
+    assert_eq!(story.total(|it| it.pages_stored), PAGES - 1, "a page with stamps is stored");
     assert_eq!(low_byte(story.reads(6, image.0, image.page(5))), 8);
 }
 
